@@ -8,6 +8,7 @@ A connection that only broke is made again to the same node, the one node that w
 A node that the profile lists and the cluster no longer does is a **spare**. One is dialled only now and then,
 while every other node is failing, in case the cluster has moved back to it.
 Behind a load balancer every node has the balancer's address, and only the Welcome shows which was reached.
+Any connection may then lead to the node that has just gone silent, so for a grace each dial races several.
 timers.py has the budget that the whole way back must fit. In a long outage, pauses take all that it leaves.
 A worker that is far from the nodes waits longer for them, and so may not be back in that time.
 """
@@ -46,6 +47,7 @@ RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay,
 
 SPARE_PAUSE_S = 2 * LONGEST_GRACE_S  # of failures, before each try of a spare
 LONG_OUTAGE_S = 2 * LONGEST_GRACE_S
+RACE_GAP_S = 0.15  # and the round trips of a handshake, before one more connection to a balancer
 CONNECT_TRIPS, WELCOME_TRIPS = 1.5, 3  # round trips that are allowed for TCP, and for TLS and the Welcome
 
 RELAY = "(relay)"  # in place of a node's name
@@ -82,6 +84,7 @@ class Dial(Struct, frozen=True):
     at: float  # not before
     patience_s: float  # from the TCP connection to the Welcome
     connect_s: float = CONNECT_S  # for TCP alone
+    race_gap_s: float | None = None  # between further connections, until one has finished its TLS handshake
 
 
 class Dialer:
@@ -89,7 +92,7 @@ class Dialer:
 
     __slots__ = (
         "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
-        "_patience_s", "_random",
+        "_patience_s", "_race_until", "_random",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
         "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "probe_at", "profile", "relay",
     )  # fmt: skip
@@ -98,6 +101,7 @@ class Dialer:
     _patience_s: float
     _spare_at: float
     _failing_since: float
+    _race_until: float
     _await_relay_until: float  # it may be restarting, and its machine's handshakes are spread out meanwhile
 
     def __init__(
@@ -161,6 +165,8 @@ class Dialer:
         was_welcomed, self._is_welcomed = self._is_welcomed, False
         self._failing_since = min(self._failing_since, now)
         self._spare_at = min(self._spare_at, now + SPARE_PAUSE_S)
+        if self.balancer and was_welcomed and isinstance(why, Lost) and not isinstance(why, Broken):
+            self._race_until = now + LONGEST_GRACE_S
         if self.dial.node in self._spares:  # its address may have passed to anyone, so it has no say
             return self._plan([], now)
         if self.dial.node != RELAY:
@@ -255,7 +261,7 @@ class Dialer:
 
     def _forgive(self) -> None:
         self._failures, self._spare_at, self._failing_since = 0, inf, inf
-        self._patience_s, self._await_relay_until = FIRST_PATIENCE_S, -inf
+        self._patience_s, self._await_relay_until, self._race_until = FIRST_PATIENCE_S, -inf, -inf
         self._refusers: set[str] = set()
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
@@ -268,5 +274,6 @@ class Dialer:
         longer_s = MOST_PAUSE_S if self._nodes else FIRST_PATIENCE_S
         connect_s = CONNECT_S if self._failures < len(nodes) else longer_s
         connect_s = max(connect_s, CONNECT_TRIPS * self._round_trip_s)
-        self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s)
+        gap_s = RACE_GAP_S + WELCOME_TRIPS * self._round_trip_s if at < self._race_until else None
+        self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s, gap_s)
         return self.dial

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from math import inf
 from random import Random
 from time import monotonic
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -25,6 +25,7 @@ from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
+from tallyhouse.worker.race import race
 from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.task import LocalHost, Task
 
@@ -41,6 +42,12 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.closed.set()
+
+
+class Opened(NamedTuple):
+    connection: Connection
+    transport: asyncio.Transport
+    give_up_at: float  # on its Welcome
 
 
 class Session:
@@ -161,7 +168,7 @@ class Session:
     async def _probe(self, relay: Dial) -> bytes:
         replies: asyncio.Queue[bytes] = asyncio.Queue()
         with suppress(OSError, NoWelcome), ExitStack() as cleanup:
-            transport, _ = await self._open(relay, Connection(replies.put_nowait))
+            transport = (await self._open(relay, replies.put_nowait)).transport
             cleanup.callback(transport.abort)
             if not transport.is_closing():
                 transport.write(PROBE)
@@ -176,9 +183,11 @@ class Session:
 
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
-        self._connection = Connection(self._receive)
         try:
-            transport, give_up_at = await self._open(dial, self._connection)
+            gap_s = dial.race_gap_s if self._tls_for(dial) else None
+            self._connection, transport, give_up_at = await race(
+                lambda: self._open(dial, self._receive), gap_s, lambda spare: spare.transport.abort()
+            )
         except ssl.SSLCertVerificationError as error:
             return Unauthorized(
                 f"the certificate of node {dial.node!r} is not trusted: {error.verify_message}"
@@ -198,8 +207,8 @@ class Session:
             transport.abort()
         return self._core.disconnect()
 
-    async def _open(self, dial: Dial, connection: Connection) -> tuple[asyncio.Transport, float]:
-        tls = self._tls_for(dial)
+    async def _open(self, dial: Dial, on_data: Callable[[bytes], None]) -> Opened:
+        tls, connection = self._tls_for(dial), Connection(on_data)
         sock = await connect(self._loop, dial, tls)
         patience_s = self._dialer.reached(dial, info_of(sock).round_trip_us / 1e6 if dial.port else 0.0)
         give_up_at = monotonic() + patience_s
@@ -210,7 +219,7 @@ class Session:
                 )
         except TimeoutError:
             raise NoWelcome from None
-        return transport, give_up_at
+        return Opened(connection, transport, give_up_at)
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
         if self._relay and dial.node == RELAY:
