@@ -95,6 +95,14 @@ the frozen node again. That does not fit in 3 s. The dialer now [keeps to the ba
 That alone gave 32, 39 and 43 of 64, each lacking one worker: the balancer still took the frozen node in turn, and
 the kernel there accepts connections, so a TCP check never fails. With an HTTP check every 0.25 s, as in `deploy/haproxy.cfg`, it gave 0 in three runs of three.
 
+Few managed balancers check so often. So for a grace after its node has gone silent, a worker behind a balancer opens one more connection every 0.15 s, and keeps the first that
+finishes its TLS handshake. That is seven or more draws in time, where there were two. With 36 workers, a deadline of 10 s, HAProxy's default checks and each node frozen once,
+12 of 12 rounds were `complete` without two or three live workers before, and none after.
+
+- Shorter waits in a row would give up handshakes that a crowded node was about to finish.
+- Without TLS only the Welcome tells a live node from a frozen one, and a second hello would displace the first at its gateway. Such a worker still needs the quick check.
+- A connection that merely broke starts no race, so a restarted node or balancer meets no more handshakes than before. The cost to a large fleet with no relays, when a node freezes, was not measured.
+
 ## Two reports that were seen once
 
 Five replicas, 200 workers behind relays of ten, a deadline of 1.2 s and 8% errors, while relays were killed or paused every few seconds. There were three drills of 573 rounds.
