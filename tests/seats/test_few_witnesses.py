@@ -81,6 +81,17 @@ def send_away(bench):
     return unlucky
 
 
+def test_the_default_patience_covers_a_wait_at_a_frozen_node():
+    bench = Bench(fanout=3, deadline=30, floor=0.1, patience=None)
+    bench.nodes["c"].freeze(gone=True)
+    bench.run(8)
+    unlucky = send_away(bench)
+    bench.run(3.6)
+    unlucky.connect("b")
+    bench.run(0.3)
+    assert [seal.fresh for seal in bench.seals] == [3]
+
+
 @pytest.mark.parametrize(
     ("waits_s", "stalled_s", "fresh"),
     [(0.9, 0.5, 3), (0.01, 0.5, 2), (0.9, 0, 2)],
