@@ -6,10 +6,11 @@ import pytest
 from msgspec.msgpack import encode
 
 from tallyhouse.gateway import intake
+from tallyhouse.timers import FIRST_PATIENCE_S, RELAY_PATIENCE_S
 from tallyhouse.wire import relay as wire
-from tallyhouse.wire.frames import PROTOCOL, frame
+from tallyhouse.wire.frames import PROTOCOL, Splitter, frame
 from tallyhouse.wire.worker import Hello
-from tests.relay.bench import LINK_HELLO, Node
+from tests.relay.bench import LINK_HELLO, Machine, Node
 
 
 def joins(numbers):
@@ -73,3 +74,14 @@ def test_a_link_that_closes_while_it_waits_leaves_nothing_for_the_next_by_its_nu
     node.hang_up(second)
     assert node.gateway._intake.put_off_since == math.inf
     assert members(node) == [8, 0, 0]
+
+
+@pytest.mark.parametrize(("asks", "gave_up_by_s"), [(True, FIRST_PATIENCE_S), (False, RELAY_PATIENCE_S)])
+def test_a_worker_waits_longer_for_a_relay_that_is_serving_if_it_asks_to_be_told(asks, gave_up_by_s):
+    machine = Machine(workers=0)
+    machine.active.gateway._intake._greet = lambda greetings, now: None  # it runs, and greets nobody
+    number = machine.join()
+    core = machine.workers[number]
+    [(kind, _, payload)] = Splitter(1000).feed(core.connect(machine.now + RELAY_PATIENCE_S))
+    machine._unread[number] = core.connect(machine.now + RELAY_PATIENCE_S) if asks else frame(kind, payload)
+    assert machine.until(lambda: core.hangup) == pytest.approx(gave_up_by_s, abs=0.11)

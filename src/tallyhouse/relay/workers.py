@@ -241,15 +241,14 @@ class Workers:
         try:
             frames = self._streams.split(number, data)
             while frames and not self._greeted[number] and number in self._streams:
-                kind, _, payload = frames.pop(0)
-                self._admit(number, kind, payload)
+                self._admit(number, *frames.pop(0))
         except TallyhouseError as error:
             self.reject(number, error)
         while oldest := self._streams.overflow:
             self.reject(oldest, Overloaded("the relay holds too many unfinished frames"))
         return joined(frames) if number in self._streams else b""
 
-    def _admit(self, number: int, kind: int, payload: bytes) -> None:
+    def _admit(self, number: int, kind: int, count: int, payload: bytes) -> None:
         """The first frame: a HELLO, or a BEAT that asks whether the relay is serving."""
         if number in self.hellos:
             raise ProtocolError("a worker must wait for its welcome")
@@ -267,6 +266,8 @@ class Workers:
         self.hellos[number] = hello
         self._rows["given"][number] = self._received[number] = hello.busy
         self.counters["joined"] += 1
+        if count and self.is_linked:  # or a crowd would give up on a busy gateway, and dial the nodes
+            self.writes.append(Spans.of([(number, frame(wire.BEAT))]))
         self._join([number])
 
     def _join(self, numbers: list[int]) -> None:

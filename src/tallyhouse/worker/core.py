@@ -66,9 +66,9 @@ class WorkerCore:
     """Keeps each task from its offer to its outcome, across any number of connections."""
 
     __slots__ = (
-        "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_late", "_move_at",
-        "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining", "first_sent",
-        "hangup", "hello", "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
+        "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_is_awaited", "_late",
+        "_move_at", "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining",
+        "first_sent", "hangup", "hello", "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -89,6 +89,7 @@ class WorkerCore:
         self.welcome: wire.Welcome | None = None  # of this connection
         self.hangup: errors.TallyhouseError | None = None  # why the host must close this connection
         self.wake_at = self._give_up_at = self._move_at = inf
+        self._is_awaited = False  # a relay has said that it has passed the hello on
         self._splitter = Splitter(limits.LINK_FRAME_BYTES)
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
         self._received = 0  # see wire.RECEIVED
@@ -104,7 +105,7 @@ class WorkerCore:
         self.hello.busy = self._received = min(self.running + self.lingering, limits.SLOTS)
         self._connected = now
         self.hello.held = sum(task.deadline > now for task in self.tasks.values())  # or RELEASED, if one ends
-        return frame(wire.HELLO, msgspec.msgpack.encode(self.hello))
+        return frame(wire.HELLO, msgspec.msgpack.encode(self.hello), 1)  # a BEAT may come first
 
     def disconnect(self) -> errors.TallyhouseError:
         """Forget the connection, and say why it ended. Tasks run on, and results wait for the next."""
@@ -124,6 +125,9 @@ class WorkerCore:
                     self._settle(payload, now, ended)
                 elif kind != wire.BEAT:
                     self._obey(kind, payload, now)
+                elif self.welcome is None and not self._is_awaited:  # its relay is serving
+                    self._is_awaited = True
+                    self.wake_at = self._give_up_at = max(self._give_up_at, now + timers.FIRST_PATIENCE_S)
         except errors.TallyhouseError as error:
             self.hangup = error
         if self.welcome is not None:
