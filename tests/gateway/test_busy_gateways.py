@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tallyhouse.gateway import _intake, lanes, news, results, supply
+from tallyhouse.gateway import _intake, inventories, lanes, news, results, supply
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
 from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
@@ -156,3 +156,19 @@ def test_a_node_asks_for_more_gateways_for_a_crowd_or_for_lasting_work_but_not_f
     assert not crowding.is_crowded(10, 9000, 51, 1)
     assert not crowding.is_crowded(10, 9000, 51.5, BUSY_S)
     assert crowding.is_crowded(10, 9000, 51.5 + BUSY_S, 2 * BUSY_S)
+
+
+@pytest.mark.parametrize(("patience", "is_awaited"), [(0.2, False), (3.0, True)])
+def test_a_returner_that_dies_at_its_welcome_holds_back_only_a_patient_shard_for_long(patience, is_awaited):
+    bench = Bench()
+    bench.ask(1, 3)
+    bench.update(patience=patience)
+    returner, came = bench.workers.pop(1), bench.now
+    bench.gateway.connections.close(1)
+    bench.join(4, returner)
+    bench.frozen.add(4)
+    bench.run(inventories.BRIEF_S - 0.1)
+    session = bench.gateway.sessions[SHARD]
+    assert session._joining_since <= came
+    bench.run(0.3)
+    assert (session._joining_since <= came) == is_awaited

@@ -80,9 +80,9 @@ class Connections:
             self.reject(oldest, Overloaded("the gateway holds too many unfinished frames"))
         return frames
 
-    def joining_since(self, now: float) -> float:
+    def joining_since(self, now: float, patience: float = math.inf) -> float:
         """When the first connection came that may yet bring seats. A worker waits only so long."""
-        return min(self.inventories.oldest, self._stranger_since(now - MOST_PATIENCE_S))
+        return min(self.inventories.oldest_for(patience), self._stranger_since(now - MOST_PATIENCE_S))
 
     def unlisted_since(self, now: float) -> float:
         """Likewise, of those that the live count should wait for. A live one soon speaks."""

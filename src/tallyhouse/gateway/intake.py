@@ -235,7 +235,7 @@ class Intake:
             return
         if note:
             inventories.count_rows(rows["connection"], now)
-        came = min(inventories.oldest, now)
+        came = min(inventories.oldest_for(self._session(shard).patience), now) if shard else now
         if shard and note == HELD:
             self._session(shard).assignments.adopt(rows, attempt, came, now)
             self._session(shard).cancel_unwanted(rows)

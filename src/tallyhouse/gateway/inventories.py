@@ -5,6 +5,9 @@ value that it sends names a seat that it holds, as its HELD rows do.
 
 An inventory is whole once the worker has answered its welcome, has sent as many rows as its Hello promised,
 and is not in the middle of a frame. One whose Hello promises none is not awaited.
+
+In a death wave some worker always dies just after its hello. Once it has been welcomed, its silence is its
+own, so a shard whose rounds all have little patience awaits it only briefly.
 """
 
 import math
@@ -15,11 +18,14 @@ from tallyhouse.gateway.roster import Roster
 from tallyhouse.timers import MOST_PATIENCE_S
 from tallyhouse.wire.columns import Column, true_at
 
+BRIEF_S = 0.5
+
 
 class Inventories:
     def __init__(self, roster: Roster, between_frames: Column) -> None:
         size = len(roster.worker)
         self.oldest = math.inf  # when the worker came that has been awaited longest, as of the last review
+        self._oldest_stirring = math.inf  # likewise, of those that have stirred within BRIEF_S
         self.cut_short = 0  # connections that have closed with rows still due
         self._roster, self._between_frames = roster, between_frames
         self._is_awaited = np.zeros(size, bool)
@@ -34,7 +40,12 @@ class Inventories:
         is_awaited = roster.has_returned[connections] & [rows != 0 for rows in held]
         self._is_awaited[connections], self._rows_due[connections] = is_awaited, [rows or 0 for rows in held]
         self._came[connections], self._stirred[connections] = came, now
-        self.oldest = float(self._came[connections[is_awaited]].min(initial=self.oldest))
+        first = float(self._came[connections[is_awaited]].min(initial=math.inf))
+        self.oldest, self._oldest_stirring = min(self.oldest, first), min(self._oldest_stirring, first)
+
+    def oldest_for(self, patience: float) -> float:
+        """`oldest`, of those that a round with no more patience than this would still wait for."""
+        return self._oldest_stirring if patience <= BRIEF_S else self.oldest
 
     def count_rows(self, connections: Column, now: float) -> None:
         """The connection of each HELD or RELEASED row that has come."""
@@ -73,3 +84,5 @@ class Inventories:
         is_over = is_whole | (stirred < now - MOST_PATIENCE_S)
         self._is_awaited[awaited[is_over]] = False
         self.oldest = float(self._came[awaited[~is_over]].min(initial=math.inf))
+        is_stirring = ~is_over & (stirred >= now - BRIEF_S)
+        self._oldest_stirring = float(self._came[awaited[is_stirring]].min(initial=math.inf))
