@@ -49,7 +49,7 @@ Cores are the three nodes', from the meter's charge to the functions concerned. 
 | Greetings in columns (light) | 32 µs a worker | 25 to 28, so less than hoped: the cost is in fresh objects |
 | A step greets 800 workers or so, and other crowds wait their turn | Longest step at the kill 380 ms | 170, with two gateways |
 | Seats are taken back, and put in zones, by the set | Updates of 329 ms, and 50 ms an entry | Neither is among the longest calls |
-| A serving relay tells a worker to wait for its welcome | BEAT_BEFORE | BEAT_AFTER |
+| A serving relay tells a worker to wait for its welcome | 250 to 300 direct workers on a gateway | 95 to 140, on a slower host. Their handshakes still take 0.3 core. |
 
 ## One gateway or two
 
@@ -78,13 +78,10 @@ It cannot help at a failover. Relays switch over standby links that are already 
 - From the trial: a tick of 36 ms saves 14 to 20% and adds 10 ms or more to every answer. mypyc gained 6% and crashed gateways. Leader and gateway in one process gained 0 to 6%.
   One table of all holds was not built: once rounds were described a quarter as often, descriptions were 7% of a gateway.
 
-## Figures
-
-FIGURES
-
 ## What is left
 
 - The nodes' CPU is now mostly the replicas': the event loop, the log's threads, and 0.5 ms for each seal.
-- Without relays, a worker that dies between its hello and its inventory holds the greeted time back for 1.8 s. In a death wave one always does.
-  A round with a short patience should wait only as long as that for such a worker.
+- Some workers still dial the nodes at a failover, and a handshake in progress still holds the greeted time back by 0.7 s.
+- Without relays, gateways are busy with system calls, and one run in the trace had a p99 of 1,468 ms. A worker that died between its hello and its inventory held the
+  greeted time back for 1.8 s. A shard with little patience now waits 0.5 s for such a worker. The gain is not measured: the one run since was on a starved host, and gave 2,336 ms.
 - A new leader deals again the rounds that a lost gateway had yet to send, about 14 of them, only once the greeted time has passed their wait. They are the slowest of all.
