@@ -76,10 +76,10 @@ def test_a_relay_that_gives_up_on_a_slow_lookup_gets_its_answer_next_time(resolv
         async with serving() as port:
             attempt = asyncio.get_running_loop(), Dial("a", "a.test", port, 0, 1)
             with pytest.raises(TimeoutError):
-                await asyncio.wait_for(connect(*attempt), 0.01)
+                await asyncio.wait_for(connect(*attempt, None), 0.01)
             await asyncio.wrap_future(names._lookups["a.test"])
             resolver.delay_s = 30
-            (await asyncio.wait_for(connect(*attempt), 10)).close()
+            (await asyncio.wait_for(connect(*attempt, None), 10)).close()
 
     asyncio.run(run())
 

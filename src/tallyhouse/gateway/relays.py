@@ -37,6 +37,7 @@ USUAL_LATENESS_S = 0.03
 MOST_ALLOWANCE_S = 0.4
 LATENESS_HALF_LIFE_S = 2.0
 PULSE_SPACINGS = 2  # between pulses that carry nothing else, each of which draws an acknowledgement
+JOINING_S = 1.0  # of the 2 s in which a new worker must enter the live count
 STRAY_S = 30.0  # since a direct worker reconnected
 STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overworked
 PLAN_S = 0.1  # between two reviews of the spacing
@@ -220,6 +221,7 @@ class Relays:
 
         A link that has only fallen silent has none, since its machine may have died. Nor has one that is
         back from so long a silence that its workers were gone: they have 2 s to return to the count.
+        So has a new worker from its welcome, which may have gone down a link that its relay has left.
         """
         roster, top = self._roster, slice(self._roster.top)
         links = self._links[: self._link_numbers.top]
@@ -231,6 +233,8 @@ class Relays:
             return roster.worker[:0]
         long_silent = np.where(is_behind, links["promised"] - GATEWAY_SILENT_S, math.inf)
         may_live = roster.detector.heard[top] > long_silent.take(self._routes["link"][top])
+        is_joining = ~(roster.ready[top] | roster.has_returned[top])
+        may_live &= ~(is_joining & (roster.detector.heard[top] > now - JOINING_S))
         ids: Column = roster.worker[top][may_live & ~roster.live[top] & (roster.worker[top] != 0)]
         return ids
 
