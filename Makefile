@@ -50,7 +50,7 @@ test-storm: .venv/.runtime
 # Each of the next three installs a copy of the source in its own folder, so that they can be built side by side.
 SOURCE := pyproject.toml README.md $(shell find src -type f ! -name '*.so' ! -name '*.pyc' ! -path '*.egg-info/*')
 COPY_SOURCE = rm -rf $(@D) && mkdir -p $(@D)/source && cp -r pyproject.toml README.md src $(@D)/source
-TEST_TOOLS := hypothesis jsonschema pytest pytest-timeout pytest-xdist
+TEST_TOOLS := hypothesis jsonschema pydantic pytest pytest-timeout pytest-xdist
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
