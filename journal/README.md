@@ -17,7 +17,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Sealed history](history-storage.md) | SQLite, with checksums and two indexes that must agree. | Yes |
 | [Damage or trouble](damage-or-trouble.md) | Only listed errors count as damage. Any other stops the replica with an alarm. | Yes |
 | [Deleting data](deleting-data.md) | History zeroes its unused bytes, and a snapshot replaces the log's old files. | Yes |
-| [The shard's clock](shard-clock.md) | It counts only time that has provably passed, so no wall clock can expire anything. | Yes |
+| [The shard's clock](shard-clock.md) | It counts only time that has provably passed, so no wall clock can expire anything. | Yes, but a follower now [sets its clock back](bug-401-mixed-builds.md) only on proof |
 | [Backup and restore](backup.md) | A backup copies records, and cuts each job at its last seal. | Yes |
 | [Large values](bulky-results.md) | Replicas store them in pages, and the reader combines a result of over 4 MiB. | Yes |
 
@@ -29,7 +29,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [The quorum rule](quorum-rule.md) | A share of the living, above a fixed floor. The quorum rises again when a suspect returns. | The formula does. [Facts about seats](facts-about-seats.md) changed which seats are in the base |
 | [Silent, or never offered](silent-or-unoffered.md) | The log kept a bit for each seat that had been offered. | No: replaced by [seats as state](seats-as-state.md) |
 | [Seats as state](seats-as-state.md) | Gateways report whole sets of seats, and one pure function derives each label. | The design does. [Facts about seats](facts-about-seats.md) replaced its evidence and its count of attempts |
-| [Facts about seats](facts-about-seats.md) | Workers acknowledge tasks and attempts have numbers. A seat needs a worker unless one is known to have taken it. | Yes |
+| [Facts about seats](facts-about-seats.md) | Workers acknowledge tasks and attempts have numbers. A seat needs a worker unless one is known to have taken it. | The facts do. [Patience](patience.md) replaced its graces |
 | [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear. | Yes |
 | [Partial partitions](partial-partitions.md) | A leader reaches a gateway through a follower when the direct link is cut. | The routes do. Its rules for a lost gateway's seats were [replaced](facts-about-seats.md) |
 | [Late work](late-work.md) | It waits in the gateway, behind fresh work. | Yes |
@@ -47,27 +47,27 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Providers](providers.md) | The leader throttles a job's starts from its workers' retries and failures. | Yes |
 | [Passing the head](passing-the-head.md) | The head of a line saves free slots for 0.75 s, and other jobs may then pass it. | Within one priority. [Claims](claims.md) save for longer against a lower one |
 | [Claims](claims.md) | A line's head leaves a claim at the gateways, so priorities and weights hold across shards. | Yes |
-| [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes |
+| [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes, but [finished answers](map-by-facts.md) now take no room in it |
 | [`map` by facts](map-by-facts.md) | `map` reads settled rounds, tries a few canaries on an unproven version, and asks a failed input once more. A task that keeps asking to retry moves. | Yes |
 | [Refusing new jobs](capacity.md) | Fixed limits on the load of a shard and of a gateway, in which a round counts as 800 seats. | Yes |
 | [Overload](overload.md) | Timeouts stretch under starvation, and a leader sheds new starts by the lag that it measures. | Yes |
-| [Many open rounds](many-open-rounds.md) | A leader's step and a gateway's report are bounded, and jobs take turns. | Yes |
+| [Many open rounds](many-open-rounds.md) | A leader's step and a gateway's report are bounded, and jobs take turns. | The bounds do. [Quiet rounds](quiet-rounds.md) raised its limits |
 | [Signals for sizing a fleet](signals.md) | Free slots come from the census, and waiting seats are counted on request. | Yes |
 
 ## Workers and drivers
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
-| [The worker library](worker-library.md) | Connections have a thread of their own, and a small process starts isolated handlers. | Yes |
+| [The worker library](worker-library.md) | Connections have a thread of their own, and a small process starts isolated handlers. | Yes, but that process is now a [fresh interpreter](fresh-interpreters.md) |
 | [A worker as a guest](worker-as-guest.md) | A slot is free only when its code has stopped, and a drain ends on time. | Yes |
-| [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No. Forking gave way to fresh interpreters |
+| [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No: replaced by [fresh interpreters](fresh-interpreters.md) |
 | [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | Yes |
 | [A command's replies](command-replies.md) | A process is kept for another task only if its reply repeats the task's id. | Yes |
 | [When a worker sends](holding-results.md) | Results that cannot decide a round wait to share a frame. Sending at once was built, and cost more. | Yes |
 | [Credentials in errors](credentials-in-errors.md) | The worker and the leader redact known values and known shapes. | Yes |
 | [Leaving a node](client.md) | A client moves its call after about 150 ms of silence, with a patience that doubles. | Yes |
-| [Keys and retries](keys-and-retries.md) | A key records its version and status, and `map` tells an outage from a poison item. | Retries do. [Questions](questions.md) replaced what a key records |
-| [Questions](questions.md) | A key lists its earlier rounds, and each call keeps to one version. | Yes |
+| [Keys and retries](keys-and-retries.md) | A key records its version and status, and `map` tells an outage from a poison item. | In part. [Questions](questions.md) replaced what a key records, and [`map` by facts](map-by-facts.md) when it asks again |
+| [Questions](questions.md) | A key lists its earlier rounds, and each call keeps to one version. | Yes, but [canaries](map-by-facts.md) replaced its trial of versions |
 | [Users' data](users-data.md) | Values travel as they were sent, and a file's content never chooses how it is read. | For values. [Whole files](whole-files.md) replaced the rule for files |
 | [Whole files](whole-files.md) | A file with one sound reading is read, and any other is refused with the cause. | Yes |
 | [HTTP](http-api.md) | It shares the front's process, and large bodies go to a thread or a child. | Yes |
@@ -84,7 +84,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Rules in Python](rules-in-python.md) | Plain Python defines each rule, and tests hold the C to it. | Yes |
 | [Resting](resting.md) | Idle groups beat slowly, and chores share their wake-ups. | Yes |
 | [An entry's cost](entry-cost.md) | One native call writes a record and its mark. A follower probes a late leader's node, and so need not wait out the timeout. | Yes |
-| [Failover](failover.md) | Garbage is collected in small steps, and the election timeout stays at 130 ms. | Yes |
+| [Failover](failover.md) | Garbage is collected in small steps, and the election timeout stays at 130 ms. | Yes, but a follower [no longer waits that long](entry-cost.md) for a silent node |
 | [Direct TLS](direct-tls.md) | Encrypting in bulk saves a tenth of a gateway. The aim was missed. | Yes |
 | [Relays](relay.md) | One link carries all of a machine's workers, and sends less than they would. | Yes, but [acknowledged tasks](facts-about-seats.md) replaced its guess at what had arrived |
 | [Teams](teams.md) | A token carries its team, and the replica that has a job checks it. Each group keeps its own audit log. | Yes |
@@ -92,7 +92,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Mending relays](mending-relays.md) | A parent holds the socket and forks another, and a relay keeps its workers through an outage. | Yes |
 | [Every shard and every gateway](bystanders.md) | Gateways with no stake report rarely, which cuts messages at 48 nodes to under a quarter. All groups share one port. | Yes, though the cost is not yet flat |
 | [Quiet rounds](quiet-rounds.md) | A small round has no seat table until it needs one, and no step goes through the open rounds. | Yes |
-| [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | Still open |
+| [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | The changes do. [Quiet rounds](quiet-rounds.md) outdate its figures |
 
 ## Operating
 
@@ -124,19 +124,78 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [The baseline](baseline.md) | The first whole system carried the storm on 9 cores, with a p99 of 1.7 s or more. | As a point of comparison |
 | [The figures of 0.1.0](figures-0.1.0.md) | The storm had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
 | [Figures from before 0.2.0](figures-before-0.2.0.md) | Behind relays, three machines carried the storm with a p99 of 1.0 to 1.6 s. | The figures are old |
-| [The figures of 0.2.0](figures-0.2.0.md) | On one machine with TLS, the storm's p99 was 1,046 ms behind relays. Direct, it was slower than on 0.1.0. Two harder scenarios broke promises. | Yes |
+| [The figures of 0.2.0](figures-0.2.0.md) | On one machine with TLS, the storm's p99 was 1,046 ms behind relays. Direct, it was slower than on 0.1.0. Two harder scenarios broke promises. | The figures are old |
 | [The soak](soak.md) | Twenty minutes found a gateway that never caught up, uneven gateways and growing memory. | The fixes do, and the figures are old |
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
-| [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. Ten times did not fit, and a fleet on 997 machines broke promises. | Yes |
+| [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. Ten times did not fit, and a fleet on 997 machines broke promises. | The figures are of 0.2.0 |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
 | [A newcomer's review](newcomer-review.md) | It led to a glossary, a theory on each hard module, and two missing tests. | Yes, and it lists what is still open |
 
+### Older figures from the manual
+
+These were measured on earlier releases, on a busy 32-core AMD EPYC virtual machine, and no entry holds them whole.
+
+**Starvation,** on builds between 0.1.0 and 0.2.0, which did not count the network or a leader's backlog as lag. Each row is three runs of
+`scenarios/starved.toml`, of 10,000 starts each. They came before the hand-over from a starved leader, and before a fix for seats that were called
+silent while their relay changed gateway. In one direct run the live count was also too old.
+
+| Options | Late seals | Seals with live workers' seats outside the base | Skipped (bound 20%) | Complete | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| None | 0 to 33, by up to 0.4 s | 0 | 18.7 to 19.0% | 97.1 to 98.0% | 2.3 to 2.7 s |
+| `--relay 400` | 53 to 120, by up to 3.4 s | 0 to 15 | 17.3 to 19.2% | 97.8 to 99.7% | 2.3 to 2.7 s |
+
+**Goodput,** on the same builds, by `tools/goodput.py`, with all three nodes on two cores and rounds of 2,000 seats. It counts the fresh results of rounds that
+were complete and on time, in 20 s after a warm-up of 36 s. Each point of [the plot](../docs/goodput.png) is one run on a quiet machine. At four times capacity,
+goodput was 98% of its peak for periodic rounds and 99% for submitted ones. Of the periodic rounds, 16 sealed late at twice capacity and 65 at four times.
+Beside other drills, three runs at four times gave 56,000 to 188,000 results a second with 630 to 1,588 late seals for periodic rounds, and
+150,000 to 250,000 with up to 164 for submitted ones.
+
+**A full network,** on a build of 0.3.0, by `tools/full_network.py`: 20 relays and 30 jobs sent each node about 5.5 Mbit/s, and the network was narrowed for 20 s or more.
+Each row is one run.
+
+| Narrowed | Late seals | Starts skipped meanwhile |
+| --- | --- | --- |
+| One node, to 2 Mbit/s | 0 | None |
+| Every node, to 4 Mbit/s | 39, by up to 4.2 s | 61% |
+| Every node, to 2 Mbit/s | 15, by up to 1.5 s | 85% |
+
+**HTTP beside the Python client.** These are medians of 5 to 101 requests in turn on one loopback connection, to three nodes with 2,000 workers.
+The last column is the longest that another client of that node waited for a trivial call. Beside the costliest bodies, such as an object of 199,000 keys, that was 15 ms.
+
+| Request | HTTP, ms | Python client, ms | Longest wait, ms |
+| --- | --- | --- | --- |
+| Submit and wait for a round of one worker | 25 | 26 | 11 |
+| Read one seal | 1.0 | 0.4 | 1 |
+| Read 256 seals; 1,024 seals | 11; 31 | 7; 49 | 16 |
+| Read 128 seals of 1,024 floats; one of 100,000 | 24; 17 | 15; 3 | 9 |
+| Read 1 contributor; 2,000 | 1.2; 8 | 0.7; 6 | 7 |
+| A round with 1 MiB of text; of bytes | 74; 59 | 60; 54 | 8 |
+
+**The costliest rounds to combine,** on a build of 0.3.0 and one core, by `tools/time_aggregates.py`. The last column is for a leader that has kept up.
+
+| Round | Seconds in all | Once it has closed |
+| --- | --- | --- |
+| `VectorMean` of 100 plain lists of 200,000 numbers | 0.08 | 0.08 |
+| `Vote` of 65,000 different strings | 0.1 | 0.1 |
+| `Collect` of 64 values of a million items each, 31 dicts deep | 0.14 | 0.14 |
+| `VectorMean` of 65,000 weighted arrays | 0.4 | 0.4 |
+| `TopK` of 64 equal scores, whose items are lists of a million | 1.1 | 0.3 |
+| `TopK` of 64 equal scores, whose items are dicts of 145,000 keys | 2.4 | 0.1 |
+| A dict of 64 `Stats`, with 65,000 seats | 2.4 | 0.1 |
+
 ## Bugs
 
 Each page says who found the bug, how it showed, its cause, its fix and test, and what the fix cost.
-[The limits of reboots](limits-of-reboots.md) argues that two others cannot be fixed.
+[The limits of reboots](limits-of-reboots.md) argues that two others cannot be fixed. These fixes no longer stand as they are described:
+
+| Bugs | Replaced by |
+| --- | --- |
+| 140, 147, 233, 236, 238, 293, 294, 296, 330, 332, 334 and 335 | [Fresh interpreters](fresh-interpreters.md), which share no file, queue or lock with the worker |
+| 131, 137, 250 and 312, as far as they lengthened or renewed graces | [Patience](patience.md) |
+| 167 (the HTTP batch), 342, 343 and 379 | [`map` by facts](map-by-facts.md) |
+| 292 | A rule that uses only futures' public methods, in [231's entry](bug-231-background-task-keeps-a-slot.md) |
 
 | Bug | What happened |
 | --- | --- |
@@ -332,7 +391,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [332](bug-332-isolated-side-writes-lost.md) | What an isolated handler left to a thread, a log's buffer or a queue was lost in silence |
 | [333](bug-333-null-value-retried.md) | A command's null value was taken for a retry |
 | [334](bug-334-item-over-the-file-size-limit.md) | An item over an isolated process's limit on file size vanished from a shared queue |
-| [335](bug-335-counts-of-a-dead-writers-queue.md) | A crash can leave a shared queue's counts wrong (open) |
+| [335](bug-335-counts-of-a-dead-writers-queue.md) | A crash can leave a shared queue's counts wrong |
 | [340](bug-340-failing-source.md) | When `map`'s source raised, the inputs already taken were dropped |
 | [341](bug-341-partial-asked-again.md) | A rerun asked again for keys that had a partial grade |
 | [342](bug-342-draft-undoes-correction.md) | `map` with `replace` made a key's earlier input current again |
