@@ -124,7 +124,9 @@ async def test_no_flipped_byte_gives_a_wrong_answer_and_each_heals(shard, _):
         assert await a.get([*keys, key(9, 9)]) == [*(record.body for record in added), None], offset
         assert await everything(a) == pairs(added + later), offset
         noticed += not a.whole
-        await shard.run_until(lambda a=a: a.whole)
+        for _ in range(2):  # a write that is still running may find that more of the file is damaged
+            await shard.run_until(lambda a=a: a.whole)
+            a._disk.submit(int).result()
         b = shard.up.pop("b")
         assert await everything(a) == pairs(added + later), offset
         shard.up["b"] = b
