@@ -31,9 +31,11 @@ def run(node, machines, seconds):
             next(each for each in machines if link in each._places)._arrived.append((link, data))
 
 
-@pytest.mark.parametrize("trickles", [True, False])
-def test_a_full_network_holds_graces_and_dead_machines_do_not(trickles):
-    node, machines = Node(), [Machine(workers=0) for _ in range(3)]
+@pytest.mark.parametrize(
+    ("relays", "trickles", "holds"), [(3, 1, True), (3, 0, False), (12, 1, False), (12, 2, True)]
+)
+def test_a_full_network_holds_graces_and_dead_machines_do_not(relays, trickles, holds):
+    node, machines = Node(), [Machine(workers=0) for _ in range(relays)]
     for machine in machines:
         machine.nodes, machine._places, machine._arrived = {"a": Port(node)}, {}, []
         machine.relay = Relay({"a": "a:1"}, LINK_HELLO, Random(0), machine.now)
@@ -41,16 +43,16 @@ def test_a_full_network_holds_graces_and_dead_machines_do_not(trickles):
     for machine in machines:
         machine.join()
     run(node, machines, 0.5)
-    began, slow = node.now, machines[0].relay.links.active
+    began, slow = node.now, [(machine, machine.relay.links.active) for machine in machines[:trickles]]
     for machine in machines:
         machine.cut = True
     for _ in range(12):
         run(node, machines, 0.25)
-        if trickles:
-            backlog = b"".join(slow.outbox)
-            node.unread[machines[0]._places[slow]] += backlog[:1]
-            slow.outbox[:] = [backlog[1:]]
-    assert (node.greeted < began + 1.5) == trickles
+        for machine, link in slow:
+            backlog = b"".join(link.outbox)
+            node.unread[machine._places[link]] += backlog[:1]
+            link.outbox[:] = [backlog[1:]]
+    assert (node.greeted < began + 1.5) == holds
 
 
 def calls_to_describe_a_lagging_round(workers):

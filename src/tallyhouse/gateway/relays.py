@@ -40,6 +40,7 @@ PULSE_SPACINGS = 2  # between pulses that carry nothing else, each of which draw
 JOINING_S = 1.0  # of the 2 s in which a new worker must enter the live count
 STRAY_S = 30.0  # since a direct worker reconnected
 STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overworked
+LATE_SHARE = 0.1  # of the links that lag. Among hundreds of relays, one is always late for its own reasons.
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 
@@ -338,8 +339,9 @@ def _is_lagging(links: Column, now: float) -> Column:
 
 def _are_congested(links: Column, now: float) -> bool:
     """Dead machines send nothing, however many they are. Behind a full network, some bytes come late."""
-    most_lag = np.count_nonzero(_is_lagging(links, now)) >= max(2, len(links) / 2)
-    return bool(most_lag and (links["arrived_late"] > now - GATEWAY_SILENT_S).any())
+    lagging = np.count_nonzero(_is_lagging(links, now))
+    late = np.count_nonzero(links["arrived_late"] > now - GATEWAY_SILENT_S)
+    return bool(lagging >= max(2, len(links) / 2) and late >= LATE_SHARE * lagging)
 
 
 def _lost_since(links: Column) -> Column:
