@@ -90,6 +90,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Teams](teams.md) | A token carries its team, and the replica that has a job checks it. Each group keeps its own audit log. | Yes |
 | [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
 | [Mending relays](mending-relays.md) | A parent holds the socket and forks another, and a relay keeps its workers through an outage. | Yes |
+| [A budget of packets](packet-budget.md) | Nodes space their relays' writes. It holds when calm, and the relays need a third less CPU. | Yes |
 | [Every shard and every gateway](bystanders.md) | Gateways with no stake report rarely, which cuts messages at 48 nodes to under a quarter. All groups share one port. | Yes, though the cost is not yet flat |
 | [Quiet rounds](quiet-rounds.md) | A small round has no seat table until it needs one, and no step goes through the open rounds. | Yes |
 | [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | The changes do. [Quiet rounds](quiet-rounds.md) outdate its figures |

@@ -1,0 +1,98 @@
+# A budget of packets for each node
+
+## The problem
+
+A relay wrote at every 24 ms tick, however few workers it had. With the storm's fleet on 1,000 machines, each of three nodes got 14,000 writes a second and
+an acknowledgement for each of its own 6,000. The only network that was tried filled at about 45,000 packets, and a lost node or a tenth of the relays took it there.
+On one 32-core host the same relays used 9.6 cores, beside 11.4 for the drill's fleet and 8.4 for the nodes. So it was full before any fault.
+
+## The roofline
+
+For one of three nodes, with 333 relays and 167,000 results a second.
+
+| Packets in, a second | With 9,000 bytes each | With 1,500 |
+| --- | --- | --- |
+| Results, at 36 bytes, if every packet were full | 700 | 4,200 |
+| Acknowledgements of 9 writes of tasks to each relay | 3,000 | 3,000 |
+| Standby links | 1,100 | 1,100 |
+| Other nodes and clients, estimated | 2,000 | 5,500 |
+| Left of 15,000 for writes that are not full | 8,200 | 1,200 |
+
+So the budget is within reach with large packets, and hardly with small ones, whatever the relays do.
+
+A relay of 40 must read 211 frames a second from its workers and write 60. From two rates of looking, those take about 1.9 ms a second on a host where the whole relay took 7.2.
+
+## Decisions
+
+### Credit, and not a fixed interval
+
+Each side of a link gains one write in each **spacing**, and can save three. A fleet with little to do thus answers as quickly as before, however many relays it has, and only steady traffic waits.
+The spacing travels in the PULSE's unused count, so the protocol's number did not change, and older relays only ignore it.
+
+I meant to let a result that can close its round skip the wait. But each round has six seats on every relay of its node, and 83 rounds close there each second. About 60 of a relay's
+results a second come between their round's hold and its lull, so three ticks in four would have carried one. Such a result goes at once only while there is credit. In the storm on 1,000 relays that costs 16 ms on average.
+
+### Tasks that wait
+
+A task's start counts from its arrival, so holding one for its link's turn would delay its round. The gateway takes the wait off `start_ms`, in place, in the encoded offer.
+The other way was to give no seats to workers whose link has no credit. It would have tied fairness between workers to timing, and was not built.
+
+The first test of it failed for another reason. The dispatcher keeps a stack that is not full until 25 ms before its start, so there was nothing left to take off. It now lets go a spacing earlier.
+
+### No strict reply
+
+I planned one reply for each of the relay's writes. But TCP delays an acknowledgement by only 40 ms, so a reply that comes 56 ms before the next write always draws a packet of its own.
+Writing whenever there is credit is no worse, and sends tasks sooner. An empty pulse goes every second spacing, which makes a relay 50 ms slower to leave a frozen node.
+
+### Workers that have lost their relays
+
+Over its budget, a gateway gives them only the seats that would otherwise wait. Refusing them seats outright could starve a job that needs their tag. It saves at most a quarter of their packets, since the rest are heartbeats.
+
+## What was measured
+
+One run each on a 32-core host, with TLS, by `tools/count_packets.py scenarios/many-relays.toml`. A tenth of the relays are down for 5 s, with their parents, so 4,000 workers dial the nodes.
+The 1,667 relays load each of three nodes as 5,000 would load each of nine. The host was full during that fault, and every run broke some promise in it.
+
+| Relays | Packet size | Build | Packets into a node: calm | While a tenth are down: mean, worst second |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1,500 | The spacing alone | 20,900 | 32,900, 45,400 |
+| 1,000 | 9,000 | With fewer pulses, and dials spread over 1.5 s | 10,700 | 16,300, 19,300 |
+| 1,667 | 9,000 | And with no new seats for those workers, on two gateways | 12,400 | 21,000, 26,500 |
+
+**The budget holds when calm, and not while a tenth of the relays stay down.** Direct workers cannot be slowed. A crash or an upgrade [no longer sends them](mending-relays.md), but that was not counted at this size.
+
+The relays' cores, in the calm start of `storm-machines.toml --tls --relay 40`. Each is one run, on a different host of the same kind, where the fleet took 10.7 to 11.4.
+
+| Build | Cores |
+| --- | --- |
+| Before | 9.6 |
+| Tasks in flat tables, 13% by itself in a small run; the spacing; no new plan after each frame | 7.4 |
+| Fewer pulses; no search for lost packets among a relay's own workers; huge pages in the drill, 3% by itself | 6.3 |
+
+**The aim of a half was missed.** What is left is flat: 29% is the kernel's, and 41% is the interpreter's, over about 45 calls for each look.
+Workers' frames are now the largest part. Longer heartbeats behind a relay would cut them by a third, but a silent death would take 250 ms longer to find.
+
+## The drill's fleet
+
+It takes 11 cores, of which the kernel has a sixth. Reading tasks' fields in place and working out plain numbers in C gave 9%, side by side. A larger cache in glibc's allocator gave nothing.
+Most of the rest is the worker's real protocol core and the memory that it touches. A copy of that core in C might save two thirds, but the drill would then not run the code that workers do, so it was not built.
+
+## Shards and gateways
+
+`tools/count_messages.py`, with one gateway a node. Each figure is a node's reports and updates a second.
+
+| Load | 3 nodes | 14 | 24 |
+| --- | --- | --- | --- |
+| Periodic jobs | 197 | | 490 |
+| Inputs that wait for their job's rate, when any queued input recalled every bystander | 185 | | 1,256 |
+| The same, now that only a wait for slots does | | 306 | |
+
+**Messages still grow 2.5 times from 3 nodes to 24,** against an aim of a quarter. All of that is bystanders' beats. A beat that lengthens with the cluster would flatten it, but the limit on a gateway's lag is only 0.35 s,
+and the patience rests on that. Inputs that wait for slots still recall everyone, and nothing short of cells would change that.
+
+## What only more machines can answer
+
+On one host the fleet, the relays and the nodes share the cores, and every fault that costs the fleet a burst of work starves the nodes too.
+
+1. With the fleet on 100 machines, do three 8-core nodes keep every promise in `storm-machines.toml`? If not, the nodes are at fault, and one host can show why.
+2. On 1,000, does a real network carry the 21,000 packets that a node gets at 1,500 bytes, and the 47,000 of the worst second?
