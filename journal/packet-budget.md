@@ -30,7 +30,7 @@ Each side of a link gains one write in each **spacing**, and can save three. A f
 The spacing travels in the PULSE's unused count, so the protocol's number did not change, and older relays only ignore it.
 
 I meant to let a result that can close its round skip the wait. But each round has six seats on every relay of its node, and 83 rounds close there each second. About 60 of a relay's
-results a second come between their round's hold and its lull, so three ticks in four would have carried one. Such a result goes at once only while there is credit. In the storm on 1,000 relays that costs 16 ms on average.
+results a second come between their round's hold and its lull, so three ticks in four would have carried one. Such a result goes at once only while there is credit. In the storm on 1,000 relays that should cost 16 ms on average.
 
 ### Tasks that wait
 
@@ -71,6 +71,25 @@ The relays' cores, in the calm start of `storm-machines.toml --tls --relay 40`. 
 
 **The aim of a half was missed.** What is left is flat: 29% is the kernel's, and 41% is the interpreter's, over about 45 calls for each look.
 Workers' frames are now the largest part. Longer heartbeats behind a relay would cut them by a third, but a silent death would take 250 ms longer to find.
+
+### The whole storm still fails on one host
+
+| `storm-machines.toml --tls --relay 40`, one run each | Violations | Starts skipped | p50 ms | Cores: nodes, relays | Fleet's lag, p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4,595 | 19% | 1,250 | 8.4, 9.5 | 245 |
+| With the spacing, and relays that mend | 2,072 | 8% | 1,026 | 8.5, 7.4 | 127 |
+| With one cheaper gateway a node, on a host that other tenants slowed | 99,681 | 18% | 1,381 | 5.5, 6.6 | 233 |
+| With two | 2,321 | 11% | 1,055 | 6.5, 6.4 | 176 |
+
+The fleet's lag voids all of these times. The third run's violations were nearly all late results that still had no outcome when the run ended in overload.
+The last run tipped over twice: when 35% of the machines were cut off, and when the frozen relays thawed. Rounds then took up to 5.4 s. Neither was traced.
+
+One cause of the first is likely, from the code. A gateway holds every wait while half of its links lag and any of them delivers late, as behind a full network. The dead and the cut-off
+machines are about half by then, and among hundreds of relays one is always late. A tenth of them must now be. That was not run at full size.
+At a tenth of the size, with 200 relays, it broke no promise and skipped no start.
+
+`frozen-site.toml` freezes two of five nodes with a third of the machines. At a fifth of its size, one run broke no promise. Rounds in flight took up to 1.4 s, or 4.1 s with a patience of 3 s.
+Those that started from a second later took their usual time.
 
 ## The drill's fleet
 
