@@ -26,6 +26,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
 | [Settled rounds](settled-rounds.md) | A round that no late work can join has its seal logged early. Readers keep their own cursors. | Yes |
+| [Waves, and a round seat by seat](waves.md) | A round's own fan-out grows by an entry, so no other rule knows of waves. | Yes |
 | [The quorum rule](quorum-rule.md) | A share of the living, above a fixed floor. The quorum rises again when a suspect returns. | The formula does. [Facts about seats](facts-about-seats.md) changed which seats are in the base |
 | [Silent, or never offered](silent-or-unoffered.md) | The log kept a bit for each seat that had been offered. | No: replaced by [seats as state](seats-as-state.md) |
 | [Seats as state](seats-as-state.md) | Gateways report whole sets of seats, and one pure function derives each label. | The design does. [Facts about seats](facts-about-seats.md) replaced its evidence and its count of attempts |
@@ -59,6 +60,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
 | [The worker library](worker-library.md) | Connections have a thread of their own, and a small process starts isolated handlers. | Yes, but that process is now a [fresh interpreter](fresh-interpreters.md) |
+| [Saved state, spend and timeouts](task-notes.md) | Notes go by the worker's connection, and are confirmed once synced. Spend is totals in short-lived accounts. | Yes |
 | [A worker as a guest](worker-as-guest.md) | A slot is free only when its code has stopped, and a drain ends on time. | Yes |
 | [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No: replaced by [fresh interpreters](fresh-interpreters.md) |
 | [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | Yes |

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import_module("tallyhouse.streams").fill_closed_descriptors()
 
-_HOMES = ("errors", "values", "aggregates", "client.sync", "worker")
+_HOMES = ("errors", "values", "aggregates", "model.stopping", "client.sync", "worker")
 
 if TYPE_CHECKING:
     from tallyhouse import aio
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
         Unauthorized,
         Unavailable,
     )
+    from tallyhouse.model.stopping import Lead, StdErr
     from tallyhouse.values import Scored, Weighted
     from tallyhouse.worker import Abstain, Outcome, Retry, Task, Worker
 else:
@@ -59,6 +60,7 @@ __all__ = [
     "Invalid",
     "Job",
     "JobClosed",
+    "Lead",
     "NotFound",
     "Outcome",
     "Overloaded",
@@ -69,6 +71,7 @@ __all__ = [
     "Seal",
     "ShortRound",
     "Stats",
+    "StdErr",
     "Sum",
     "TallyhouseError",
     "Task",

@@ -24,8 +24,8 @@ def block(worker):
 
 
 class KeepingSlots(WorkerCore):
-    def _drop(self, task, outcome):
-        super()._drop(task, outcome)
+    def drop(self, task, outcome):
+        super().drop(task, outcome)
         self.keep_slot()
 
 

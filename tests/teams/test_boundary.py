@@ -49,6 +49,7 @@ JOB_CALLS = {
     calls.ReadSeals: {"after": 0},
     calls.ReadDetail: {"round": 1},
     calls.ReadDetails: {"rounds": [1]},
+    calls.ReadInputs: {"rounds": [1]},
     calls.ReadPage: {"round": 1, "page": 0},
 }
 WRITES = calls.Submit, calls.SubmitMany, calls.ChangeJob, calls.TakeTurn

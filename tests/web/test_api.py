@@ -20,6 +20,7 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     crew.hire(lambda task, number: task.input["n"] + number, count=4)
     name = "essays/é %2F {x}?#"
     spec = IDLE | {"handler": crew.handler, "fanout": 4, "deadline": 5, "quorum": 1, "keep_values": True}
+    spec["keep_inputs"] = True
     job = api("PUT", JOB, {"spec": spec}, job=name)
     assert api("PUT", JOB, {"spec": spec}, job=name)["id"] == job["id"] == client.job(name).id
     assert "fanout is 4, not 5" in api("PUT", JOB, {"spec": spec | {"fanout": 5}}, 409, job=name)["message"]
@@ -41,6 +42,13 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     people = api("GET", ROUND + "/contributors", job=name, round=1, values="true")
     assert {each["worker"]: each["value"] for each in people} == {f"w{n}": 10 + n for n in range(4)}
     assert api("GET", ROUND + "/explanation", job=name, round=1)["zones"]["east"]["fresh"] == 2
+    assert api("GET", ROUND + "/input", job=name, round=1) == {"input": {"n": 10}}
+    assert sorted(seat["value"] for seat in api("GET", ROUND + "/seats", job=name, round=1)) == [
+        10,
+        11,
+        12,
+        13,
+    ]
     assert verify(api("GET", ROUND + "/export", job=name, round=1)) == ["digest", "contributors", "result"]
     assert verify(api("GET", ROUND + "/export", job=name, round=1, contributors="false")) == ["digest"]
 

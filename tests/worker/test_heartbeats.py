@@ -153,6 +153,7 @@ def test_a_commands_large_input_holds_up_no_other_task(gateway, monkeypatch):
 def test_a_commands_large_input_is_written_in_steps_between_which_other_threads_can_run():
     task = SimpleNamespace(job="j", key="é", round=1, seat=0, seed=1, remaining=2.5, input=np.arange(1e4) / 7)
     task.offer, task.draining = SimpleNamespace(input=values.encode(task.input)), False
+    task.ticket, task.attempt, task.meta, task.saved = b"", 1, {}, None
     steps = count()
     sys.setprofile(lambda *_: next(steps))
     try:

@@ -11,10 +11,12 @@ from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Fields, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.stopping import Lead, StdErr, Until
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 _KINDS = {kind.__name__: kind for kind in get_args(Aggregate) if kind is not Fields}
+_RULES: dict[str, Callable[[Any], Until]] = {"lead": Lead, "stderr": StdErr}
 _HELP = {
     "fanout": "Workers to ask in each round.",
     "deadline": "Seconds from a round's start to its seal, at most.",
@@ -36,6 +38,8 @@ _HELP = {
     "weight": "Jobs of one priority share busy workers in this proportion.",
     "attempts": "The most workers that one seat is offered to.",
     "patience": "Seconds that a round waits for a worker that stops being heard. Default: by the deadline.",
+    "task_timeout": "Seconds after which an attempt fails, so that its seat can go to another worker.",
+    "wave": "Offer so many seats at a time, and stop once --until is met.",
     "rate": "The most tasks that the job starts in a second, over the whole fleet.",
 }
 
@@ -44,6 +48,17 @@ def settings_options(command: F) -> F:
     """An option for each setting that can be changed, which is None unless it is given."""
     click.option("--input", "input_", metavar="JSON", help="A periodic job's standing input.")(command)
     click.option("--keep-values/--no-keep-values", default=None, help="Keep each single value.")(command)
+    click.option("--keep-inputs/--no-keep-inputs", default=None, help="Keep each round's input.")(command)
+    click.option(
+        "--budget",
+        metavar="NAME=AMOUNT",
+        multiple=True,
+        callback=_parse_budget,
+        help="Start no round once its tasks have spent this much. Repeat it for each name.",
+    )(command)
+    click.option(
+        "--until", metavar="RULE", callback=_parse_until, help="With --wave: 'Lead(4)' or 'StdErr(0.1)'."
+    )(command)
     click.option("--needs", metavar="TAG", multiple=True, help="A tag that workers need. Repeatable.")(
         command
     )
@@ -80,6 +95,36 @@ def _parse_panel(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) 
             raise click.BadParameter(f"tag {tag!r} is given twice")
         panel[tag] = int(seats)
     return panel or None
+
+
+def _parse_budget(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, float] | None:
+    try:
+        amounts = named_texts(pairs, "tokens=5e6").items()
+        return {name: int(text) if text.isdecimal() else float(text) for name, text in amounts} or None
+    except ValueError as error:
+        raise click.BadParameter(f"{error}; write it as in tokens=5e6") from None
+
+
+def named_texts(pairs: tuple[str, ...], example: str) -> dict[str, str]:
+    found: dict[str, str] = {}
+    for pair in pairs:
+        name, equals, text = pair.partition("=")
+        if not name or not equals:
+            raise click.BadParameter(f"{pair!r} is not a name and its value, such as {example}")
+        if name in found:
+            raise click.BadParameter(f"{name!r} is given twice")
+        found[name] = text
+    return found
+
+
+def _parse_until(_: click.Context, __: click.Parameter, text: str | None) -> Until | None:
+    if text is None:
+        return None
+    name, _bracket, number = text.strip().removeprefix("th.").removesuffix(")").partition("(")
+    try:
+        return _RULES[name.lower()](ast.literal_eval(number))
+    except (KeyError, SyntaxError, ValueError):
+        raise click.BadParameter(f"{text!r} is not a rule such as 'Lead(4)' or 'StdErr(0.1)'") from None
 
 
 def given(options: dict[str, Any]) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from tallyhouse.cli.seals import export, watch
 from tallyhouse.client.sync import Job
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.notes import Amounts, describe
 from tallyhouse.text import columns
 
 name_argument = click.argument("name")
@@ -151,8 +152,13 @@ def _report(found: Job, as_json: bool) -> None:
         click.echo(_table([found.info()]))
 
 
+def _amounts(spent: Amounts) -> str:
+    return " ".join(f"{name}={describe(amount)}" for name, amount in spent.items()) or "-"
+
+
 def _table(jobs: list[JobInfo]) -> str:
     has_teams = any(info.spec.team for info in jobs)
+    has_spent = any(info.spent for info in jobs)
     rows = [
         {
             "job": info.name,
@@ -168,6 +174,7 @@ def _table(jobs: list[JobInfo]) -> str:
             "partial": info.partial,
             "short": info.short,
             "skipped": info.skipped,
+            **({"spent": _amounts(info.spent)} if has_spent else {}),
         }
         for info in jobs
     ]

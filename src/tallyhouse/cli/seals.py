@@ -5,10 +5,12 @@ from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
 
+from tallyhouse import values
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
@@ -18,7 +20,7 @@ from tallyhouse.model import export as exports
 from tallyhouse.model.explain import Explanation
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.text import counted, printable
+from tallyhouse.text import columns, counted, printable
 
 VALUE_CHARS = 100
 EXPORT_SEATS, KEPT_SEATS = 8192, 256  # whose rounds are exported together, without values and with them,
@@ -82,9 +84,10 @@ def export(name: str, after: int, count: int | None, contributors: bool, profile
         try:
             for some in _in_batches(seals, job):
                 details = job.details([seal.round for seal in some]) if contributors else [None] * len(some)
+                inputs = job._inputs(seal.round for seal in some)
                 lines = (
-                    exports.export(seal, aggregate, detail, exports.json_value(seal, aggregate))
-                    for seal, detail in zip(some, details, strict=True)
+                    exports.export(seal, aggregate, detail, exports.json_value(seal, aggregate), asked)
+                    for seal, detail, asked in zip(some, details, inputs, strict=True)
                 )
                 click.echo(msgspec.json.Encoder().encode_lines(lines), nl=False)
         except Expired as error:
@@ -98,7 +101,9 @@ def _in_batches(seals: Iterator[Seal], job: Job) -> Iterator[list[SealRecord]]:
         for seal in seals:
             some.append(seal.record)
             size, seats = size + len(seal.record.result or b""), seats + max(1, seal.fresh + seal.late)
-            if size > EXPORT_BYTES or seats > (KEPT_SEATS if job.spec.keep_values else EXPORT_SEATS):
+            if size > EXPORT_BYTES or seats > (
+                KEPT_SEATS if job.spec.keep_values or job.spec.keep_inputs else EXPORT_SEATS
+            ):
                 yield some
                 some, size, seats = [], 0, 0
     except Expired:
@@ -111,22 +116,42 @@ def _in_batches(seals: Iterator[Seal], job: Job) -> Iterator[list[SealRecord]]:
 @click.argument("name", metavar="JOB")
 @click.argument("round", type=click.IntRange(1), required=False)
 @click.option("--key", help="Explain this key's current input, under the job's version and needs.")
+@click.option("--seats", is_flag=True, help="List each seat of that sealed round instead.")
 @profile_option
 @json_option
-def explain(name: str, round: int | None, key: str | None, profile: str | None, as_json: bool) -> None:
+def explain(
+    name: str, round: int | None, key: str | None, seats: bool, profile: str | None, as_json: bool
+) -> None:
     """Account for every seat of a round: by default the latest short one, or else the latest.
 
     For a round that has not sealed, it tells how far that has got, and which round holds it up.
     """
     if round is not None and key is not None:
         raise click.UsageError("give either ROUND or --key")
+    if seats and round is None and key is None:
+        raise click.UsageError("--seats needs ROUND or --key")
     with connected(profile) as client:
         job = attach(client, name)
+        if seats:
+            _list_seats(job.seal(round, timeout=0, key=key, ordered=False), as_json)
+            return
         accounts = _most_telling(job) if round is None and key is None else [_account(job, round, key)]
     if as_json:
         echo_json(accounts[0])
     else:
         click.echo("\n\n".join(map(str, accounts)))
+
+
+def _list_seats(seal: Seal, as_json: bool) -> None:
+    rows: list[dict[str, Any]] = [{**seat, "value": values.to_json(seat["value"])} for seat in seal.seats()]
+    if as_json:
+        echo_json(rows)
+        return
+    for row in rows:
+        row["value"] = None if row["value"] is None else msgspec.json.encode(row["value"]).decode()
+        row["error"] = row["error"] and row["error"].splitlines()[-1]
+    cells = (["-" if cell is None else str(cell)[:VALUE_CHARS] for cell in row.values()] for row in rows)
+    click.echo(columns([list(rows[0]), *cells]))
 
 
 def _account(job: Job, round: int | None, key: str | None = None) -> Explanation | Progress:

@@ -14,6 +14,7 @@ import click
 from tallyhouse import limits
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
+from tallyhouse.cli.definition import named_texts
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
 from tallyhouse.cli.seals import HEADING, echo_lines, seal_line
 from tallyhouse.client.sync import Job, Run, Seal
@@ -76,6 +77,13 @@ class _Tally:
     metavar="SECONDS",
     help="Then start no more, and stop the unfinished rounds.",
 )
+@click.option(
+    "--meta",
+    metavar="NAME=TEXT",
+    multiple=True,
+    callback=lambda _, __, pairs: named_texts(pairs, "run=17"),
+    help="For each new round's tasks, and no part of the question. Repeatable.",
+)
 @click.option("--window", type=int, help="Inputs to keep in hand. Default: as many as keep the fleet busy.")
 @profile_option
 @json_option
@@ -88,6 +96,7 @@ def submit(
     no_retry: bool,
     unordered: bool,
     timeout: float | None,
+    meta: dict[str, str],
     window: int | None,
     profile: str | None,
     as_json: bool,
@@ -116,6 +125,7 @@ def submit(
             ordered=not unordered,
             timeout=timeout,
             window=window,
+            meta=meta,
             retry=not no_retry and ("thin" if retry == "thin" else True),
             replace=replace,
             version=version,

@@ -10,6 +10,7 @@ import numpy as np
 from tallyhouse.aggregates import Aggregate, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.stopping import Until
 from tallyhouse.wire.calls import AskAgain
 
 
@@ -37,6 +38,11 @@ class Settings(TypedDict, total=False):
     attempts: int
     rate: float | None
     patience: float | None
+    task_timeout: float | None
+    keep_inputs: bool
+    budget: Mapping[str, float] | None
+    wave: int | None
+    until: Until | None
 
 
 class Definition(Settings, total=False):

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import math
 import os
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from functools import partial
 from numbers import Real
 from time import monotonic
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, check_retry, plain, seconds_until
+from tallyhouse.client.details import Details
 from tallyhouse.client.feed import Feed
 from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.judges import Named
@@ -25,15 +26,19 @@ from tallyhouse.client.mapping import Mapper, Options
 from tallyhouse.client.maps import Maps
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.seal import BaseSeal
+from tallyhouse.client.tracing import meta_to_send
 from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
 from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys
-from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound
+from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.job import JobInfo, JobSpec, encode_input
+from tallyhouse.model.notes import Meta
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.seats import Seat, no_input, seats_of
 from tallyhouse.rounds.replicated import pages
+from tallyhouse.values import decode
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
@@ -52,13 +57,10 @@ from tallyhouse.wire.calls import (
     as_resent,
     new_request,
 )
-from tallyhouse.wire.pages import read_all
 
 POLL_S = 20.0
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
 CLOCK_READS = 3
-DETAILS = 256  # in one read
-READS_AT_ONCE = 4
 BATCH_KEYS = 1000  # in one cancel
 TURN_ITEMS = 1024  # that an async map handles before other tasks have a turn
 
@@ -78,6 +80,7 @@ class Job:
         self._settled = SettledWaiters(
             self.id, self.name, self._poll, partial(self._forward, deadline=unlimited)
         )
+        self._details = Details(info.id, info.name, self._forward)
         self._maps = Maps(connection, info.id, info.name)
         self._owner = b""  # of the inputs that it maps: see sync.Run
 
@@ -93,15 +96,18 @@ class Job:
         retry: AskAgain = False,
         replace: bool = False,
         version: str | None = None,
+        meta: Meta | None = None,
     ) -> "Round":
         """Start a round, or find the one that has this key, input, version and needs.
 
         `retry` asks again if that round was short, or thin, and `replace` if the key has another input.
         With `after`, a new key raises Conflict unless that is the latest round, so of two drivers one stops.
+        A new round's tasks get `meta`, which is no part of the question.
         """
         key = None if key is None else key_text(key)
         data = encode_input(input)
         call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
+        call.meta = meta_to_send(meta)
         call.input_hash, call.raw_hash = hashes = hashes_of_input(data)
         call.retry, call.replace = check_retry(retry), bool(replace)
         named = self._named.at(version)
@@ -120,6 +126,7 @@ class Job:
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
+        meta: Meta | None = None,
     ) -> AsyncIterator["Seal"]:
         """One version's seal for each (key, input): in order, or else as they settle.
 
@@ -129,7 +136,7 @@ class Job:
         A key that has another input raises Conflict, unless there is `replace` or `on_conflict`.
         """
         taken = Window(window, ordered, on_conflict)
-        mapper = self._mapper(known_keys(inputs), taken, retry, replace, version, timeout)
+        mapper = self._mapper(known_keys(inputs), taken, retry, replace, version, timeout, meta)
 
         async def due() -> AsyncIterator[Seal]:
             for item in taken.due():
@@ -253,36 +260,11 @@ class Job:
 
     async def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         """A sealed round's contributors as they are stored."""
-        detail: Detail = await self._forward(
-            ReadDetail(job=self.id, round=round, names=names, values=values), Detail
-        )
-        if detail.values and detail.values.is_stored_apart:
-            detail.values = await asyncio.to_thread(
-                pages.kept_values, self.id, round, await self._pages(round)
-            )
-        return detail
+        return await self._details.one(round, names, values)
 
     async def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
         """Several rounds' details, with names, read at once. None for one that has expired."""
-        numbers, turns = list(map(int, rounds)), asyncio.Semaphore(READS_AT_ONCE)
-
-        async def read(some: list[int]) -> list[Detail | None]:
-            found: list[Detail | None] = []
-            async with turns:
-                while len(found) < len(some):
-                    call = ReadDetails(job=self.id, rounds=some[len(found) :], values=values)
-                    found += await self._forward(call, list[Detail | None])
-                for at, detail in enumerate(found):
-                    if detail and detail.values and detail.values.is_stored_apart:
-                        found[at] = None
-                        with contextlib.suppress(Expired):
-                            found[at] = await self.detail(some[at], values=True)
-            return found
-
-        if min(numbers, default=1) < 1:
-            raise NotFound(f"job {self.name!r} has not sealed round {min(numbers)}")
-        parts = (numbers[at : at + DETAILS] for at in range(0, len(numbers), DETAILS))
-        return list(itertools.chain(*await asyncio.gather(*map(read, parts))))
+        return await self._details.many(rounds, values)
 
     async def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
         """Several rounds' lists, far sooner than by asking each seal. None for one that has expired."""
@@ -363,6 +345,7 @@ class Job:
         replace: bool,
         version: str | None,
         timeout: float | None,
+        meta: Meta | None,
     ) -> Mapper:
         if timeout is not None and (
             isinstance(timeout, bool) or not isinstance(timeout, Real) or not timeout > 0
@@ -373,7 +356,7 @@ class Job:
         named, retry = self._named.at(version), check_retry(retry)
         options = Options(named, retry, bool(replace), owner, keys, timeout, self._connection.timeout)
         calls = MapCalls(self.id, self.name, self._caller, self._forward, self._connection.deadline)
-        return Mapper(calls, window, Ramp(self.spec.fanout), options)
+        return Mapper(calls, window, Ramp(self.spec.fanout), options._replace(meta=meta_to_send(meta)))
 
     async def _withdraw(self) -> None:
         await self._caller.withdraw(self._owner, self._in_time())
@@ -382,14 +365,8 @@ class Job:
         """A large result is fetched only now, so that a page of seals never holds more than one."""
         if not record.is_stored_apart:
             return record
-        stored = await self._pages(record.round, self._connection.deadline(None) if patient else None)
+        stored = await self._details.pages(record.round, self._connection.deadline(None) if patient else None)
         return await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
-
-    async def _pages(self, round: int, deadline: Deadline | None = None) -> list[bytes]:
-        def read(page: int) -> Awaitable[bytes]:
-            return self._forward(ReadPage(job=self.id, round=round, page=page), bytes, deadline)
-
-        return [body async for body in read_all(read)]
 
     async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
         if follow:
@@ -491,6 +468,17 @@ class Seal(BaseSeal):
         if kept is None and self.fresh + self.late:
             raise NotFound(f"round {self.round} kept no values; give its job keep_values=True")
         return [] if kept is None else kept_values(kept)
+
+    async def input(self) -> Any:
+        """What was asked, if the job has `keep_inputs`."""
+        [data] = await self._job._details.inputs([self.round])
+        if data is None:
+            raise NotFound(no_input(self.record))
+        return decode(data)
+
+    async def seats(self) -> list[Seat]:
+        """A dict for each seat. Without `keep_values`, all but the fresh seats' workers may be None."""
+        return seats_of(self.record, await self._job.detail(self.round, values=True))
 
     async def rows(self) -> NDArray[np.void]:
         """The contributors as an array of origin, seat and worker id: far cheaper than with names."""

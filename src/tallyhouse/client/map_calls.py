@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tallyhouse.client.connection import Deadline
 from tallyhouse.client.window import log
 from tallyhouse.errors import Overloaded
+from tallyhouse.model.notes import meta_bytes
 from tallyhouse.wire.caller import Caller
 from tallyhouse.wire.calls import BATCH_BYTES, Refusal, Submit, SubmitMany, Taken
 
@@ -67,10 +68,11 @@ class MapCalls:
         With `seen`, an input is refused as Stale if it has been cancelled since.
         """
         parts, room = [list[Submit]()], BATCH_BYTES
+        beside = meta_bytes(call.submits[0].meta) if call.submits else 0  # a map's are all the same
         for submit in call.submits:
-            if (room := room - len(submit.input)) < 0 and parts[-1]:
+            if (room := room - len(submit.input) - beside) < 0 and parts[-1]:
                 parts.append([])
-                room = BATCH_BYTES - len(submit.input)
+                room = BATCH_BYTES - len(submit.input) - beside
             parts[-1].append(submit)
         if len(parts) == 1:
             return await self._submit(call, seen)

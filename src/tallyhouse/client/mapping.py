@@ -66,6 +66,7 @@ class Options(NamedTuple):
     known_keys: list[str]  # none for an iterator, which cannot give its inputs again
     timeout: float | None = None
     call_timeout: float | None = None  # for which it waits for the cluster after that
+    meta: dict[str, str] | None = None
 
 
 class Mapper:
@@ -374,6 +375,7 @@ class Mapper:
             needs_workers=not (self._is_out_of_time or self._left.is_set()),
             is_chosen=options.named.version == UNDECIDED,
             owner=options.owner,
+            meta=options.meta,
         )
 
     def _record(self, batch: list[Item], taken: Taken) -> str:

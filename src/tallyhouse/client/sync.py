@@ -23,8 +23,10 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.contributors import Contributor
 from tallyhouse.model.job import JobInfo, JobSpec
+from tallyhouse.model.notes import Meta
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.seats import Seat
 from tallyhouse.wire.api import AUDIT_EVENTS, Capacity, Live, Status
 from tallyhouse.wire.calls import AskAgain, Call
 
@@ -130,9 +132,12 @@ class Job:
         retry: AskAgain = False,
         replace: bool = False,
         version: str | None = None,
+        meta: Meta | None = None,
     ) -> "Round":
         """Start a round, or find the one that has this key, input, version and needs."""
-        submit = self._job.submit(input, key=key, after=after, retry=retry, replace=replace, version=version)
+        submit = self._job.submit(
+            input, key=key, after=after, retry=retry, replace=replace, version=version, meta=meta
+        )
         return Round(self._loop.run(submit), self._loop)
 
     def map(
@@ -146,10 +151,11 @@ class Job:
         replace: bool = False,
         version: str | None = None,
         on_conflict: OnConflict | None = None,
+        meta: Meta | None = None,
     ) -> Iterator["Seal"]:
         """One version's seal for each (key, input). It reads `inputs` lazily, on this thread."""
         taken = Window(window, ordered, on_conflict)
-        mapper = self._job._mapper(self._keys_of(inputs), taken, retry, replace, version, timeout)
+        mapper = self._job._mapper(self._keys_of(inputs), taken, retry, replace, version, timeout, meta)
 
         def due() -> Iterator[Seal]:
             for item in taken.due():
@@ -222,6 +228,9 @@ class Job:
 
     def details(self, rounds: Iterable[int], *, values: bool = True) -> list[Detail | None]:
         return self._loop.run(self._job.details(list(rounds), values=values))
+
+    def _inputs(self, rounds: Iterable[int]) -> list[bytes | None]:
+        return self._loop.run(self._job._details.inputs(list(rounds)))
 
     def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
         return self._loop.run(self._job.contributors(list(rounds)))
@@ -298,6 +307,12 @@ class Seal(BaseSeal):
 
     def values(self) -> list[Any]:
         return self._loop.run(self._seal.values())
+
+    def input(self) -> Any:
+        return self._loop.run(self._seal.input())
+
+    def seats(self) -> list[Seat]:
+        return self._loop.run(self._seal.seats())
 
     def rows(self) -> NDArray[np.void]:
         return self._loop.run(self._seal.rows())

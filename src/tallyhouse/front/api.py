@@ -32,6 +32,7 @@ from tallyhouse.wire.calls import (
     ChangeJob,
     ReadDetail,
     ReadDetails,
+    ReadInputs,
     ReadPage,
     ReadSeals,
     Submit,
@@ -68,7 +69,7 @@ class Front:
             return await self.jobs.change(shard, call)
         if isinstance(call, Submit):
             return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller)))
-        if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadDetails | ReadPage):
+        if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadDetails | ReadInputs | ReadPage):
             return await self.router.nearest(shard, call)
         return await self.router.leader(shard, call)
 

@@ -10,7 +10,7 @@ static const char *take_rows(Buffer *sent, uint32_t connection, const char *data
     size_t count = size / sizeof(Row);
     if (size % sizeof(Row) || count > FRAME_ROWS) return "a frame must hold whole rows, and at most 4,096";
     for (size_t at = 0; at < count; at++)
-        if (rows[at].kind < KIND_FLOAT || rows[at].kind > KIND_RETRYING || has_blob(rows[at].kind) != (first_blob >= 0))
+        if (rows[at].kind < KIND_FLOAT || rows[at].kind > KIND_NOTE || has_blob(rows[at].kind) != (first_blob >= 0))
             return "a row's kind does not belong in its frame";
     for (size_t at = 0; at < count; at++) {
         Sent one = {rows[at], connection};

@@ -70,7 +70,7 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
     size_t left = header.size - header.count * sizeof(Sent);
     for (size_t at = 0; at < header.count; at++) {
         Row row = rows[at].row;
-        if (row.kind < KIND_FLOAT || row.kind > KIND_RETRYING || rows[at].sender >= LINK_WORKERS)
+        if (row.kind < KIND_FLOAT || row.kind > KIND_NOTE || rows[at].sender >= LINK_WORKERS)
             return "a row's kind or worker is out of range";
         if (has_blob(row.kind) && row.word > left) return "a ROWS frame is shorter than its blobs";
         left -= has_blob(row.kind) ? row.word : 0;
@@ -81,7 +81,7 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
         Sent one = {rows[at].row, members->connections[rows[at].sender]};
         size_t size = has_blob(one.row.kind) ? one.row.word : 0;
         blob += size;
-        link->taken += size > BULKY_BYTES && one.row.kind != KIND_RETRYING ? size : 0;
+        link->taken += size > BULKY_BYTES && one.row.kind < KIND_RETRYING ? size : 0;
         if (!one.sender) continue;
         if (has_blob(one.row.kind)) {
             OWNED copy = PyBytes_FromStringAndSize(blob - size, size);

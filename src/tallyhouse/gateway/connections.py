@@ -293,5 +293,6 @@ class Connections:
         welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
         for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
             welcome.identity, welcome.worker = self._identities[connection], worker
+            welcome.notes = self._roster.hellos[connection].notes
             frames[connection] = frame(WELCOME, encode(welcome))
         self._outbox.send(frames, now)

@@ -19,6 +19,7 @@ from tallyhouse.gateway.backlog import blob_bytes, sizes_of
 from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.joins import Joins
+from tallyhouse.gateway.notes import refuse_notes
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.relays import Note, Relays
 from tallyhouse.gateway.room import Room
@@ -33,7 +34,7 @@ from tallyhouse.wire.frames import joined
 from tallyhouse.wire.mesh import RESULT, SHARD_BITS
 from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.worker import HELD, RETRYING
+from tallyhouse.wire.worker import HELD, NOTE, RETRYING
 
 SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
 STEP_JOINS = 800  # and leaves, through relays; passed by at most one link's
@@ -198,7 +199,9 @@ class Intake:
                     rows, own_blobs = self._turn_away((rows, own_blobs))
                 if not len(rows):
                     continue
-                if not shard or tag == self._session(shard).epochs.tag:
+                if note == NOTE:
+                    self._take_notes(address, rows, own_blobs, now)
+                elif not shard or tag == self._session(shard).epochs.tag:
                     self._hand_on(address, note, rows, own_blobs, now)
                 elif note == RETRYING:
                     continue
@@ -206,6 +209,13 @@ class Intake:
                     self._sift(address, note, (rows, own_blobs), now)
                 else:
                     self._strays.setdefault(shard, []).append((address, note, (rows, own_blobs)))
+
+    def _take_notes(self, address: int, rows: Column, blobs: list[bytes], now: float) -> None:
+        attempt, shard = divmod(address % (1 << TAG_SHIFT), 1 << SHARD_BITS)
+        if shard:
+            self._session(shard).notes.add(rows, blobs, attempt, address >> TAG_SHIFT, now)
+        else:
+            refuse_notes(self._roster, self._outbox, rows, blobs, now)
 
     def _turn_away(self, batch: Batch) -> Batch:
         """Returns the results that there is room for. Workers send the others again when they are back."""

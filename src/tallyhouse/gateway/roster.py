@@ -98,7 +98,7 @@ class Roster:
             by_kind[Kind.of(self.hellos[members[0]])] += members
         self._place_in_zones(arrivals)
         slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
-        all_extras = [2 if hello.once else hello.keys for hello in hellos]
+        all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
         has_returned = np.array([hello.identity != b"" for hello in hellos])
         self.top, self._ring = max(self.top, max(arrivals) + 1), None
         self.capacity[connections], self.extras[connections] = slots, all_extras

@@ -17,7 +17,7 @@ from tallyhouse.text import columns, counted, printable, utc
 _CLOSED: dict[ClosedBy, str] = {
     "quorum": "on its quorum",
     "deadline": "at its deadline",
-    "decided": "once the vote was decided",
+    "decided": "once its answer was decided",
     "exhausted": "once no seat could add to it",
     "cancelled": "when it was cancelled",
 }

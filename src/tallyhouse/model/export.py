@@ -15,7 +15,9 @@ from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Fields, TopK, Values
 from tallyhouse.errors import Invalid
 from tallyhouse.model.contributors import contributors_of, kept_values
+from tallyhouse.model.job import encode_input
 from tallyhouse.model.outcome import SIZE_REFUSALS
+from tallyhouse.model.question import hashes_of_input, is_seal_of
 from tallyhouse.model.seal import (
     CONTRIBUTOR,
     LISTED_NAMES,
@@ -49,6 +51,7 @@ class _Evidence(Struct):
     record: bytes
     contributors: list[Contribution] | None = None
     kept: bytes | None = None  # KeptValues, since JSON does not hold a value's every bit
+    input: Any = UNSET
 
 
 def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[str, Any]:
@@ -74,15 +77,21 @@ def json_value(seal: SealRecord, aggregate: Aggregate) -> msgspec.Raw | None:
 
 
 def export(
-    seal: SealRecord, aggregate: Aggregate, detail: Detail | None, value: Any = None
+    seal: SealRecord,
+    aggregate: Aggregate,
+    detail: Detail | None,
+    value: Any = None,
+    asked: bytes | None = None,
 ) -> dict[str, Any]:
-    """For msgspec's JSON encoder."""
+    """For msgspec's JSON encoder. `asked` is its input, encoded."""
     line = {
         **summary(seal, aggregate, value),
         "cluster": seal.cluster,
         "aggregate": aggregate,
         "record": _in_base64(seal),
     }
+    if asked is not None:
+        line["input"] = values.to_json(values.decode(asked))
     if detail is not None:
         line["contributors"] = contributions(detail)
         if detail.values is not None:
@@ -127,6 +136,9 @@ def _verify(line: dict[str, Any], evidence: _Evidence, seal: SealRecord) -> list
     _check(seal.aggregate_hash in (None, aggregate.digest), "`aggregate` is not the one that it sealed with")
     _check_counts(seal)
     _check_fields(line, summary(seal, aggregate), _NEWER if seal.aggregate_hash is None else ())
+    if evidence.input is not UNSET:
+        hashes = hashes_of_input(encode_input(values.from_json(evidence.input)))
+        _check(is_seal_of(seal, seal.key, *hashes), "`input` is not the one that it sealed with")
     if contributors is None:
         _check(evidence.kept is None, "it has `kept` values and no contributors")
         return ["digest"]

@@ -11,6 +11,8 @@ from msgspec.structs import force_setattr, replace
 from tallyhouse import limits, timers, values
 from tallyhouse.aggregates import Aggregate, Sum
 from tallyhouse.errors import Invalid
+from tallyhouse.model.notes import Amounts, checked_amounts
+from tallyhouse.model.stopping import Until, check_suits
 from tallyhouse.model.teams import check_team
 from tallyhouse.text import counted
 
@@ -75,8 +77,17 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     panel: dict[str, int] | None = None  # seats for the workers with each tag, in the order of the tags
     rate: float | None = None  # the most tasks that it starts in a second
     patience: float | None = None  # for a worker that stops being heard; with None it follows the deadline
+    task_timeout: float | None = None  # after which a worker fails its attempt
+    keep_inputs: bool = False  # for as long as the seal
+    budget: Amounts | None = None  # it starts no round once it has spent any of these
+    wave: int | None = None  # seats that are offered at a time,
+    until: Until | None = None  # until this is met
 
     def __post_init__(self) -> None:
+        if self.budget is not None:
+            force_setattr(self, "budget", checked_amounts("the budget", self.budget) or None)
+        if self.wave is not None or self.until is not None:
+            self._check_waves()
         if self.panel is not None:
             self._take_panel(self.panel)
         check_name("handler", self.handler)
@@ -96,6 +107,29 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
             raise Invalid(
                 f"fanout and every ask for {self.fanout / self.every:g} tasks a second, over the rate"
             )
+
+    def _check_waves(self) -> None:
+        if self.wave is None or self.until is None:
+            raise Invalid("give both wave and until, such as wave=4, until=Lead(4)")
+        if self.panel is not None or self.close != "auto" or self.late == "carry":
+            raise Invalid('a job with waves can have no panel, no `close` rule, and not late="carry"')
+
+    def check_aggregate(self) -> None:
+        """For a job's own definition, since a `bare` one has a stand-in."""
+        if self.close == "decided" and not self.aggregate.votes:
+            raise Invalid('close="decided" needs a Vote')
+        if self.until:
+            check_suits(self.until, self.aggregate)
+
+    def with_seats(self, fanout: int) -> "JobSpec":
+        """For a round that has offered only so many, in waves. It takes no late work."""
+        if fanout not in self._by_seats:
+            self._by_seats[fanout] = replace(self, fanout=fanout, late="refuse")
+        return self._by_seats[fanout]
+
+    @cached_property
+    def _by_seats(self) -> "dict[int, JobSpec]":
+        return {}
 
     def _take_panel(self, panel: dict[str, int]) -> None:
         if not panel:
@@ -164,7 +198,7 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     @cached_property
     def waits_for_winner(self) -> bool:
         """Whether a round with its quorum stays open while its owed seats could change a vote's winner."""
-        return self.close == "auto" and self.every is None and self.aggregate.votes
+        return self.close == "auto" and self.every is None and self.aggregate.votes and not self.wave
 
     def attaches_to(self, first: "JobSpec", current: "JobSpec") -> bool:
         """Whether a driver with this definition may use a job that began as `first`.
@@ -207,6 +241,8 @@ _RANGES = (
     ("late_share", 0, 16),
     ("grace", 0, DAY),
     ("patience", 0, DAY),
+    ("task_timeout", 0.01, DAY),
+    ("wave", 1, limits.FANOUT),
     ("priority", -PRIORITY, PRIORITY),
     ("weight", 0.001, 1000),
     ("attempts", 1, limits.ATTEMPTS),
@@ -258,3 +294,4 @@ class JobInfo(Struct, kw_only=True):
     withdrawn: int = 0  # sealed rounds whose inputs were cancelled before they started
     recent_deadlines: list[float] = []  # of the last rounds in `recent`
     settled: int = 0  # rounds whose answers are final, the sealed ones included
+    spent: Amounts = {}  # by its tasks, whatever became of them

@@ -167,12 +167,29 @@ class KeptValues(Struct, array_like=True):
 VALUES_APART = KeptValues(_APART, b"", [])
 
 
+class Trail(Struct, array_like=True):
+    """What became of each seat of a round that keeps its values. Seats are wire.bitmaps."""
+
+    times: bytes = b""  # for each seat, in 32 bits: 1 more than the milliseconds to its last answer, or 0
+    labels: dict[str, bytes] = {}  # of the seats that were not fresh at the seal
+    errors: dict[int, str] = {}  # by seat
+    attempts: list[bytes] = []  # item n has the seats that were offered more than n + 1 times
+    failures: list[tuple[int, int, int]] = []  # each failed seat, with a worker that failed it and the code
+
+
 class Detail(Struct, array_like=True):
     packed: bytes
     values: KeptValues | None = None
     names: dict[int, str] = {}  # filled in when read
     # Of a round whose seats were all fresh: the refusal for any other result, and for how long.
     refusal: tuple[int, float] | None = None
+    trail: Trail | None = None
+
+    def workers(self) -> list[int]:
+        """Those whose names it needs."""
+        failed = [worker for _, worker, _ in self.trail.failures] if self.trail else []
+        workers: list[int] = self.rows()["worker"].tolist()
+        return workers + failed
 
     def rows(self) -> NDArray[np.void]:
         return np.frombuffer(unpack(self.packed), CONTRIBUTOR)

@@ -123,8 +123,8 @@ static PyObject *take_rows(Tasks *tasks, PyObject *args) {
             if (!item || PyBytes_AsStringAndSize(item, &blob, &blob_bytes)) return NULL;
             one.row.word = blob_bytes;
         }
-        if (one.row.kind == KIND_RETRYING) { /* only a hint, so it is not kept for the next link */
-            one.row.word = Py_MIN(blob_bytes, RETRYING_BYTES);
+        if (one.row.kind >= KIND_RETRYING) { /* not kept for the next link: a hint, or a note that its worker resends */
+            if (one.row.kind == KIND_RETRYING) one.row.word = Py_MIN(blob_bytes, RETRYING_BYTES);
             if (worker->welcomed) add_row(&frames, &rows, &blobs, one, blob + blob_bytes - one.row.word, one.row.word);
             continue;
         }

@@ -97,7 +97,7 @@ class Intake:
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
-        slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait
+        slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait or job.over_budget
         submitted = job.opened + len(job.queue)
         lack = self._lack_of_workers(job, call) if self._leader().sessions.knows_fleet else ""
         return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown, job.settled)

@@ -23,7 +23,7 @@ from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_file import PAGE_ROWS
-from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadPage, ReadSeals, Recall, Seals
+from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT
 
 PAGE_SEALS = 4096
@@ -116,9 +116,9 @@ class Reads:
             raise Expired(f"the contributors of round {call.round} of job {job.name!r} have expired")
         detail = records.detail_decoder.decode(body)
         if not call.values:
-            detail.values = None
+            detail.values = detail.trail = None
         if call.names:
-            detail.names = await self._names(np.unique(detail.rows()["worker"]).tolist())
+            detail.names = await self._names(sorted(set(detail.workers())))
         return detail
 
     async def details(self, call: ReadDetails) -> list[Detail | None]:
@@ -137,8 +137,17 @@ class Reads:
         for detail, some in zip(details, workers, strict=True):
             if detail:
                 detail.names = {worker: names[worker] for worker in some}
-                detail.values = detail.values if call.values else None
+                detail.values, detail.trail = detail.values if call.values else None, None
         return details
+
+    async def inputs(self, call: ReadInputs) -> list[bytes | None]:
+        job = await self.job(call.job, max(call.rounds))
+        for number in call.rounds:
+            _check_settled(job, number)
+        if not job.has_kept_inputs:
+            return [None] * len(call.rounds)
+        keys = [records.kept_input_key(job.id, number) for number in call.rounds]
+        return await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
 
     async def page(self, call: ReadPage) -> bytes:
         if not 0 <= call.page < 1 << 16:

@@ -74,6 +74,7 @@ from tallyhouse.wire.calls import (
     ReadDetail,
     ReadDetails,
     ReadEvents,
+    ReadInputs,
     ReadPage,
     ReadSeals,
     ReadWaiting,
@@ -229,6 +230,8 @@ class ShardApp(App):
                 return await self._reads.detail(call)
             case ReadDetails():
                 return await self._reads.details(call)
+            case ReadInputs():
+                return await self._reads.inputs(call)
             case ReadPage():
                 return await self._reads.page(call)
             case Recall():

@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.model.notes import meta_bytes
 from tallyhouse.web.batch_shapes import Batch
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import on_job
@@ -28,7 +29,7 @@ SAMPLE_KEYS = 256  # whose stored grades choose a batch's version
 async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     """Submit several rounds. Each is taken or refused in order. All that name no version get one."""
     submits = list(map(partial(as_submit, job), x.body.rounds, new_requests(len(x.body.rounds))))
-    size = sum(len(submit.input) for submit in submits)
+    size = sum(len(submit.input) + meta_bytes(submit.meta) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
     unnamed = [submit for submit in submits if submit.version == UNDECIDED]
     version = named_version(x.body.version)

@@ -31,6 +31,7 @@ class Order(Struct):
     aggregate: Aggregate
     as_export: bool = False
     detail: Detail | None = None  # for an export
+    asked: bytes | None = None  # likewise
 
 
 class Rendered(NamedTuple):
@@ -81,7 +82,7 @@ def render(order: Order, runs: bytes) -> bytes:
     assert seal.result is not None
     value = Raw(order.aggregate.as_json(seal.result, seal.names))
     if order.as_export:
-        return msgspec.json.encode(export(seal, order.aggregate, order.detail, value))
+        return msgspec.json.encode(export(seal, order.aggregate, order.detail, value, order.asked))
     return msgspec.json.encode(summary(seal, order.aggregate, value))
 
 

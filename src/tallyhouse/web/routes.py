@@ -12,6 +12,7 @@ from tallyhouse.model.explain import Explanation
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
+from tallyhouse.model.seats import Seat
 from tallyhouse.web import batches, health, jobs, metrics, seals
 from tallyhouse.web import shapes as s
 from tallyhouse.web.batch_shapes import Batch, NewBatch
@@ -80,6 +81,8 @@ API = (
         list[Contribution],
         s.ContributorsQuery,
     ),
+    Route("GET", ROUND + "/seats", "reader", seals.list_seats, list[Seat], s.JobQuery),
+    Route("GET", ROUND + "/input", "reader", seals.get_input, s.Input, s.JobQuery),
     Route("GET", ROUND + "/export", "reader", seals.export_seal, s.Export, s.ExportQuery),
     Route("GET", "/v1/live", "reader", health.count_live, Live, s.LiveQuery),
     Route("GET", "/v1/capacity", "reader", health.get_capacity, Capacity, health.CapacityQuery),

@@ -10,7 +10,7 @@ from msgspec import Raw
 from msgspec.json import encode
 from msgspec.structs import replace
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
 from tallyhouse.model.explain import explain
 from tallyhouse.model.export import contributions, export, json_value, summary
@@ -18,6 +18,7 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.seats import no_input, seats_of
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit, named_version
 from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
@@ -31,6 +32,7 @@ from tallyhouse.wire.calls import (
     FindKey,
     FindShort,
     ReadDetail,
+    ReadInputs,
     ReadPage,
     ReadSeals,
     Seals,
@@ -149,19 +151,39 @@ async def list_contributors(x: Exchange, job: JobInfo) -> bytes:
 
 
 @on_job
+async def list_seats(x: Exchange, job: JobInfo) -> bytes:
+    """What became of each seat. Without `keep_values`, all but the fresh seats' workers may be null."""
+    seal = await _record(x, job)
+
+    def render(detail: Detail) -> bytes:
+        return encode([seat | {"value": values.to_json(seat["value"])} for seat in seats_of(seal, detail)])
+
+    return await _detail(x, job, True, render)
+
+
+@on_job
+async def get_input(x: Exchange, job: JobInfo) -> bytes:
+    """What a sealed round asked. It is not found unless the job had `keep_inputs`."""
+    seal = await _record(x, job)
+    if (asked := await _input(x, job)) is None:
+        raise NotFound(no_input(seal))
+    return await x.convert(len(asked), lambda: encode({"input": values.to_json(values.decode(asked))}))
+
+
+@on_job
 async def export_seal(x: Exchange, job: JobInfo) -> bytes:
     """A round with all that `tallyhouse verify` needs. Contributors that have expired are left out."""
-    seal = await _seal(x, job, _one(job, x.path.round), lambda seal: seal, with_value=False)
+    seal, asked = await _record(x, job), await _input(x, job)
     if seal.is_stored_apart:
-        return await _export_large(x, job, seal)
+        return await _export_large(x, job, seal, asked)
 
     def render(detail: Detail | None = None) -> bytes:
-        return encode(export(seal, job.spec.aggregate, detail, json_value(seal, job.spec.aggregate)))
+        return encode(export(seal, job.spec.aggregate, detail, json_value(seal, job.spec.aggregate), asked))
 
     if x.query.contributors:
         with contextlib.suppress(Expired):
             return await _detail(x, job, True, render)
-    return await x.convert(len(seal.result or b""), render)
+    return await x.convert(len(seal.result or b"") + len(asked or b""), render)
 
 
 async def stream_seals(x: Exchange) -> None:
@@ -225,8 +247,20 @@ async def _explanation(x: Exchange, job: JobInfo, round: int) -> bytes:
     )
 
 
-async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord) -> bytes:
-    order = large.Order(seal, job.spec.aggregate, as_export=True)
+async def _record(x: Exchange, job: JobInfo) -> SealRecord:
+    return await _seal(x, job, _one(job, x.path.round), lambda seal: seal, with_value=False)
+
+
+async def _input(x: Exchange, job: JobInfo) -> bytes | None:
+    call = ReadInputs(job=job.id, rounds=[x.path.round])
+    found: list[bytes | None] = decoder(list[bytes | None]).decode(
+        await x.ask(Forward(shard=job.shard, call=call, local=True))
+    )
+    return found[0]
+
+
+async def _export_large(x: Exchange, job: JobInfo, seal: SealRecord, asked: bytes | None) -> bytes:
+    order = large.Order(seal, job.spec.aggregate, as_export=True, asked=asked)
     if x.query.contributors:
         with contextlib.suppress(Expired):
             order.detail = await _detail(x, job, True, lambda detail: detail)

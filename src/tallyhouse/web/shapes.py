@@ -144,6 +144,7 @@ class NewRound(Strict):
     needs_workers: bool = False
     version: Version = None
     needs: Needs = None
+    meta: Annotated[dict[str, str] | None, Meta(description="For its tasks; no part of the question.")] = None
 
 
 class Seal(Struct, kw_only=True):
@@ -179,6 +180,11 @@ class Export(Seal, kw_only=True):
     record: bytes
     contributors: list[Contribution] | UnsetType = UNSET
     kept: bytes | UnsetType = UNSET
+    input: Value = UNSET
+
+
+class Input(Struct):
+    input: Value
 
 
 class Submitted(Struct):

@@ -27,6 +27,7 @@ from tallyhouse.wire.calls import (
     ReadCount,
     ReadDetail,
     ReadDetails,
+    ReadInputs,
     ReadPage,
     ReadSeals,
     ReplicaStatus,
@@ -58,6 +59,7 @@ Forwarded = (
     | ReadSeals
     | ReadDetail
     | ReadDetails
+    | ReadInputs
     | ReadPage
     | ReadClock
 )

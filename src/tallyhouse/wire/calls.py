@@ -79,6 +79,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     seen: int | None = None  # from ReadCount. Stale if its key has been changed since.
     resent: bool = False  # another copy may have arrived, or may yet
     owner: Owner = b""
+    meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
 
 
 class SubmitMany(Insisting, kw_only=True):
@@ -272,6 +273,12 @@ class ReadDetails(JobCall, kw_only=True):
     values: bool = False
 
 
+class ReadInputs(JobCall, kw_only=True):
+    """list[bytes | None]: as ReadDetails, of inputs. None was not kept, or has expired."""
+
+    rounds: Annotated[list[Annotated[int, Meta(ge=0, le=LAST_ROUND)]], Meta(min_length=1, max_length=256)]
+
+
 class ReadPage(JobCall, kw_only=True):
     """bytes: one page of the values of a sealed round that has them stored apart. As for ReadDetail."""
 
@@ -390,6 +397,7 @@ ShardCall = (
     | ReadSeals
     | ReadDetail
     | ReadDetails
+    | ReadInputs
     | ReadPage
     | ListJobs
     | ReadEvents

@@ -9,14 +9,15 @@ tasks that have reached it.
 """
 
 import struct
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 # From a worker.
 HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must follow WELCOME at once.
 BEAT = 2  # RECEIVED, or empty. The gateway sends it too, empty.
 NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
-VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR, ABSTAINED or RETRYING, a blob each
+VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR, ABSTAINED, RETRYING or NOTE
 DRAIN = 5  # offer me nothing more. Empty if I am leaving for good, and MOVING if I will connect elsewhere.
 # From a gateway.
 WELCOME = 16  # Welcome; sent again when the nodes change
@@ -25,6 +26,7 @@ TASKS = 18  # `count` tickets, then a msgpack list of as many Offers
 OUTCOMES = 19  # 16 bytes each: the first twelve of a ticket, then a model.outcome number
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
+NOTED = 22  # msgpack list of notes' serials, each with why it was refused, or else empty text
 
 MOVING = b"\x01"
 RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come since, modulo 65,536
@@ -32,6 +34,7 @@ RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come sinc
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 RETRYING_BYTES = 4000  # at the end of a RETRYING row's blob, that are passed on
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
+ACCOUNT_S = 1800.0  # for which unconfirmed spend may be resent. A shard remembers it for twice as long.
 
 # Row kinds beyond the values' FLOAT, INT and BLOB.
 ERROR = 4  # the blob is UTF-8 text
@@ -39,12 +42,16 @@ ABSTAINED = 5  # the blob is UTF-8 text
 HELD = 6  # after a reconnect: I still have this seat. The word is the milliseconds to its deadline.
 RELEASED = 7  # I give this seat up. Like HELD, it gets no outcome.
 RETRYING = 8  # my task will run again, after the error in the blob. It gets no outcome. See `Welcome`.
+NOTE = 9  # the blob is a Note. It gets a NOTED frame, and no outcome. See `Welcome`.
 DECLINED = 1  # the word of a RELEASED whose task was never started
 
 # A row is the task's ticket, unchanged, with a kind and a value after it.
 TICKET_BYTES = 22
 ROW_BYTES = 32
 ROW = struct.Struct("<22sHQ")
+PLAIN_ITEMS = 9  # of an Offer, before those that a Hello must ask for
+
+Serial = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
 class Hello(Struct, kw_only=True):
@@ -60,6 +67,7 @@ class Hello(Struct, kw_only=True):
     identity: bytes = b""  # from the first Welcome, so that a worker that reconnects stays the same worker
     keys: bool = False  # asks for each round's key in its offers
     once: bool = False  # asks for `Offer.once`, and so for keys too
+    notes: bool = False  # asks for those and `Offer.extra`, and to send NOTE rows
 
 
 class Welcome(Struct, kw_only=True):
@@ -69,11 +77,27 @@ class Welcome(Struct, kw_only=True):
     nodes: dict[str, str]  # name to HOST:PORT; workers connect at PORT + WORKER_PORT
     retrying: bool = True  # the node and its relays take RETRYING rows. One that leaves this out does not.
     former: dict[str, list[str]] = {}  # by name: addresses of earlier nodes, for which a profile does not win
+    notes: bool = False  # the Hello asked, and the node and any relay on the way take NOTE rows
 
 
 class Reject(Struct, kw_only=True):
     error: str  # a class in tallyhouse.errors. Only Overloaded and Unavailable are worth a retry.
     message: str
+
+
+class Note(Struct, omit_defaults=True, gc=False):
+    """A task's state, or what its worker has spent on its job: see worker/notebook.py."""
+
+    serial: Serial  # rises with each of the worker's notes
+    save: bytes | None = None  # as tallyhouse.values encodes it
+    account: Serial = 0
+    spent: dict[str, int | float] = {}  # the account's totals so far
+
+
+class Extra(Struct, omit_defaults=True, gc=False):
+    meta: dict[str, str] = {}
+    timeout_ms: int = 0  # from the task's first start
+    saved: bytes | None = None  # by the seat's earlier workers
 
 
 class Offer(Struct, array_like=True, gc=False):
@@ -90,3 +114,4 @@ class Offer(Struct, array_like=True, gc=False):
     lull_ms: int  # from then the round has usually sealed, and a result may wait again
     key: str | None = None  # left out unless the round has one and the worker's Hello asked for keys
     once: bool = False  # the seat must not run twice. Left out unless it is set and the Hello asked for it.
+    extra: Extra | None = None  # likewise

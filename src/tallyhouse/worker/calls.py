@@ -7,6 +7,7 @@ import os
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol
 
+from tallyhouse.worker import tracing
 from tallyhouse.worker.offshoots import is_the_programs
 from tallyhouse.worker.results import Result, of_exception, of_retry, of_value
 from tallyhouse.worker.task import Task
@@ -32,7 +33,11 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
     """`wait` runs a coroutine, which is what an async handler behind a plain decorator gives back."""
     pid = os.getpid()
     try:
-        value = handler(task)
+        if task.offer.extra:
+            with tracing.joined(task.offer.extra.meta):
+                value = handler(task)
+        else:
+            value = handler(task)
     except BaseException as error:
         _end_fork(pid, error)
         return of_exception(error)
@@ -50,7 +55,11 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
 async def call_async(handler: Handler, task: Task) -> Result:
     pid = os.getpid()
     try:
-        value = await handler(task)
+        if task.offer.extra:
+            with tracing.joined(task.offer.extra.meta):
+                value = await handler(task)
+        else:
+            value = await handler(task)
     except GeneratorExit:
         raise
     except BaseException as error:

@@ -18,7 +18,7 @@ from tallyhouse.worker.launcher import Main
 from tallyhouse.worker.launcher_link import LauncherLink
 from tallyhouse.worker.pipes import Pipes
 from tallyhouse.worker.results import Result, of_retry, of_text
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Host, LocalHost, Task, TaskNote
 
 # A SIGTERM for a whole service may reach a child before the worker has acted on it.
 SIGNAL_GAP_S = 0.5  # after an end that looks like that signal's work
@@ -45,6 +45,7 @@ class Conversation(Protocol):
     goes_on: bool  # whether its next reply could be told from more output for the last task
     is_costly: bool  # whether the time that `request` and `hear` take grows with their sizes
     is_spent: bool  # whether the process is due to be renewed
+    notes: list[TaskNote]  # that `hear` has found; the child takes them
 
     def request(self, task: Task) -> bytes: ...
     def farewell(self, wait_s: float) -> bytes:
@@ -95,10 +96,12 @@ class Child:
         self._last_result: Result | None = None
         self._end_at: asyncio.TimerHandle | None = None
         self._is_over = False
+        self._host: Host = LocalHost()  # of its tasks
         self.loaded: asyncio.Future[str] = family.hub.io.loop.create_future()  # with why not, if it has ended
 
     def give(self, task: Task, finish: Finish) -> None:
         self._work, self._is_sent, self._is_stopped = (task, finish), False, False
+        self._host = task.host
         self._changed.set()
 
     def stop(self, task: Task) -> None:
@@ -126,6 +129,7 @@ class Child:
             self._pipes.stop_reading()
             self._family.launcher.kill(number)
             code = await asyncio.shield(exited)
+            await self._hear_last_notes()
             was_unread = not self._last_result and (not self._is_sent or self._pipes.is_unread())
         except OSError as error:
             failure, code, was_unread = f"could not be started: {error}", 0, False
@@ -171,7 +175,7 @@ class Child:
         """A reply that ends the conversation stands only if no other message follows it."""
         output = self._pipes.output
         while message := self._conversation.take(output):
-            result = await self._convert(self._conversation.hear, message, len(message))
+            result = await self._hear(message)
             if isinstance(result, Note):
                 self._take_note(result)
             if not isinstance(result, tuple):
@@ -192,6 +196,22 @@ class Child:
                 self._finish(result)  # last, since it may start the next task
                 return
 
+    async def _hear(self, message: bytes) -> Result | Note | None:
+        heard = await self._convert(self._conversation.hear, message, len(message))
+        while self._conversation.notes:
+            note = self._conversation.notes.pop(0)
+            if self._work and self._work[0].ticket == note.ticket and note.state is not None:
+                self._work[0].state = note.state
+            self._host.send(note)
+        return heard
+
+    async def _hear_last_notes(self) -> None:
+        """What it had saved or spent before it was killed still counts."""
+        self._pipes.read_rest()
+        with suppress(ValueError):
+            while message := self._conversation.take(self._pipes.output):
+                await self._hear(message)
+
     def _take_note(self, note: Note) -> None:
         """`_work` has the task that it is about, if any."""
         if note is Note.LOADED:
@@ -205,7 +225,7 @@ class Child:
         """Whether all that came with a reply, such as a blank line or the reply again, means nothing."""
         try:
             while message := self._conversation.take(self._pipes.output):
-                if await self._convert(self._conversation.hear, message, len(message)):
+                if await self._hear(message):
                     return False
         except ValueError:
             return False

@@ -19,13 +19,14 @@ from itertools import count
 
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
+from tallyhouse.model.notes import checked_amounts, encode_state
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
 from tallyhouse.worker.launcher import Ends, Main
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import Result, of_retry, of_text, of_value
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Task, TaskNote
 
 DRAIN_VARIABLE = "TALLYHOUSE_DRAIN_FD"
 LINE_BYTES = 8 * limits.VALUE_BYTES  # JSON is longer than the encoding that the limit is on
@@ -33,7 +34,8 @@ _SHOWN_CHARS = 200
 _LOG_LINE_BYTES = 1 << 20
 _LAST_LOGS_S = 0.2
 _LONGEST_RETRY_S = 1e9
-_TASK_FIELDS = "job", "key", "round", "seat", "seed", "remaining", "draining"
+_TASK_FIELDS = "job", "key", "round", "seat", "seed", "remaining", "draining", "attempt", "meta"
+_RECENT_TASKS = 8  # of one process, whose spend may follow their replies
 _FORMS = 'one line with {"value": ...}, {"error": "..."}, {"abstain": "..."} or {"retry": SECONDS}'
 
 
@@ -93,11 +95,15 @@ class Lines:
         self._warn = warn
         self._task_id = 0
         self._answered_id = 0
+        self._tickets: dict[int, bytes] = {}  # by id
         self.goes_on = True
+        self.notes: list[TaskNote] = []
 
     def request(self, task: Task) -> bytes:
         self._task_id = next(self._task_ids)
+        self._tickets = dict([*self._tickets.items(), (self._task_id, task.ticket)][-_RECENT_TASKS:])
         fields = {name: getattr(task, name) for name in _TASK_FIELDS}
+        fields["saved"] = values.to_json(task.saved)
         asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
         if len(task.offer.input) <= QUICK_BYTES:
             return json.dumps(asked).encode() + b"\n"
@@ -118,10 +124,13 @@ class Lines:
         """A reply with no id is the process's last."""
         if not line.strip():
             return None
-        if not self.goes_on:
-            raise _unexpected(line, "nothing after its reply")
         reply = _parse(line)
         task_id = reply.get("task_id")
+        if reply.keys() & {"save", "spend"} and _result_of(reply) is None:
+            self._note(reply, task_id, line)
+            return None
+        if not self.goes_on:
+            raise _unexpected(line, "nothing after its reply")
         if isinstance(task_id, int) and 0 < task_id <= self._answered_id:
             self._warn("answered a task twice; such lines are dropped")
             return None
@@ -133,7 +142,20 @@ class Lines:
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
         self._answered_id = self._task_id
+        if isinstance(reply.get("spend"), dict):
+            self._note({"spend": reply["spend"]}, task_id, line)
         return result
+
+    def _note(self, said: dict[str, object], task_id: object, line: bytes) -> None:
+        number = self._task_id if task_id is None else task_id
+        if not isinstance(number, int) or number not in self._tickets:
+            raise _unexpected(line, f'"task_id": {self._task_id}')
+        note = TaskNote(self._tickets[number])
+        if said.get("spend") is not None:
+            note.amounts = checked_amounts('its "spend"', said["spend"])
+        if said.get("save") is not None:
+            note.state = encode_state(values.from_json(said["save"]))
+        self.notes.append(note)
 
 
 def _result_of(reply: dict[str, object]) -> Result | None:

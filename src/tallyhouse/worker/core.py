@@ -23,8 +23,9 @@ from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
+from tallyhouse.worker.notebook import Notebook
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Task, TaskNote
 
 STALL_S = 0.2  # woken this late, the worker doubts itself before it doubts the gateway
 LATE_GAP_S = 0.02  # between two loads of late results
@@ -48,6 +49,7 @@ class _AnyWelcome(wire.Welcome, kw_only=True):
 _welcome = msgspec.msgpack.Decoder(_AnyWelcome)
 _reject = msgspec.msgpack.Decoder(wire.Reject)
 _names = msgspec.msgpack.Decoder(list[str])
+_noted = msgspec.msgpack.Decoder(list[tuple[int, str]])
 _outcomes = struct.Struct("<8s4sI").iter_unpack  # job and origin, seat, outcome
 
 
@@ -68,7 +70,8 @@ class WorkerCore:
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_is_awaited", "_late",
         "_move_at", "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining",
-        "first_sent", "hangup", "hello", "hurried", "lingering", "running", "tasks", "wake_at", "welcome",
+        "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running", "tasks", "wake_at",
+        "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -78,6 +81,7 @@ class WorkerCore:
         self._resting: set[Task] = set()  # until they run again, without a slot
         self.lingering = 0  # slots held by the code of tasks that have ended
         self.draining = False
+        self.notes: Notebook | None = None  # once some task has saved or spent
         self.first_sent: list[Task] = []  # the results that the last flush sent for the first time
         self.hurried = -inf  # tasks that had started by then get no lull
         self._on_welcome = on_welcome
@@ -194,6 +198,8 @@ class WorkerCore:
         if self._retrying:
             data += results.retrying_frames(self._retrying, done)
             self._retrying = []
+        if self.notes and self.welcome.notes:
+            data += self.notes.take_frames(done, now)
         if self._fresh or self._late or self._controls:
             numbers, values = self._result_frames(done)
             data = numbers + data + values  # a task that is declined must not first pass for one that is held
@@ -216,9 +222,23 @@ class WorkerCore:
 
     def release(self, task: Task, code: Code, now: float) -> None:
         """Give up the seat of a task that still runs. `code` becomes its outcome."""
-        self._drop(task, code)
+        self.drop(task, code)
+        self.hand_back(task, now)
+
+    def hand_back(self, task: Task, now: float) -> None:
+        """The second half of `release`, after `drop`."""
         self._controls.append(pack_row(task.ticket, wire.RELEASED, NO_WORD))
         self._hurry(now)
+
+    def note(self, note: TaskNote, now: float) -> None:
+        """Even of a task that has ended."""
+        notes = self.notes = Notebook() if self.notes is None else self.notes
+        if note.state is not None:
+            notes.save(note.ticket, note.state, now)
+        if note.amounts:
+            notes.spend(note.ticket, note.amounts, now)
+        if note.amounts or self.draining:
+            self._hurry(now)
 
     def rest(self, task: Task, error: bytes, now: float) -> None:
         """Free the slot of a task that keeps its seat, and will run again. The shard is told of it."""
@@ -304,12 +324,12 @@ class WorkerCore:
                     task.outcome = outcome
                     ended.append(task)
             elif outcome == _CANCELLED:
-                self._drop(task, outcome)
+                self.drop(task, outcome)
                 ended.append(task)
                 if not self.running or self.running + self._done - self._told >= self._crowded:
                     self._hurry(now)
 
-    def _drop(self, task: Task, outcome: int) -> None:
+    def drop(self, task: Task, outcome: int) -> None:
         self.wake(task)
         del self.tasks[task.ticket[:8]]
         task.outcome = outcome
@@ -322,6 +342,10 @@ class WorkerCore:
         elif kind == wire.HURRY:
             self.hurried = now
             if self._fresh:
+                self._hurry(now)
+        elif kind == wire.NOTED and self.notes is not None:
+            self.notes.confirm(decode(_noted, payload), now)
+            if self.notes.is_held_back:
                 self._hurry(now)
         elif kind == wire.MOVE:
             raise Moved(decode(_names, payload))
@@ -336,6 +360,9 @@ class WorkerCore:
             self.wake_at = now
             self._resume(now)
         self.welcome = welcome
+        if self.notes:
+            self.notes.resend()
+            self._hurry(now)
         self.hello.identity = welcome.identity
         self._on_welcome(welcome)
 

@@ -68,6 +68,10 @@ class Pipes:
             self.has_ended = True
             self._loop.remove_reader(self._replies.fileno())
 
+    def read_rest(self) -> None:
+        """What the pipe holds now, which is one read's worth unless the child has enlarged it."""
+        self.output += self._replies.read(_READ_BYTES) or b""
+
     def close(self) -> None:
         self.end_input()
         self.stop_reading()

@@ -6,6 +6,7 @@ import socket
 import ssl
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from math import inf
 from random import Random
 from time import monotonic
@@ -27,9 +28,11 @@ from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.race import race
 from tallyhouse.worker.slots import Runners, Slots
-from tallyhouse.worker.task import LocalHost, Task
+from tallyhouse.worker.task import LocalHost, Task, TaskNote
 
 DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
+LAST_NOTES_S = 0.4  # for what tasks have saved and spent to be confirmed, once their time is up
+NOTES_POLL_S = 0.02  # also the time that a cancelled handler has to save
 CLOSE_S = 0.2
 COMPLAINT_GAP_S = 10.0
 PROBE_POLL_S = 1.0
@@ -80,11 +83,13 @@ class Session:
         self._checked_at = -inf
         self._leaving = asyncio.Event()
         self._left = False
+        self._parting: list[Task] = []  # stopped by the drain; their seats are given up once they have saved
         self._complained_at: dict[object, float] = {}
 
     async def run(self) -> None:
         """Serve until the drain is over. Raises if the cluster refuses this worker for good."""
         self._hub.members.add(self)
+        self._host.listener = partial(self._hub.io.post, self._take_note)
         connecting = self._loop.create_task(self._stay_connected())
         connecting.add_done_callback(lambda _: self.drain(0))
         returning = self._loop.create_task(self._return_to_relay())
@@ -97,6 +102,7 @@ class Session:
             connecting.cancel()
             returning.cancel()
             self._hub.members.discard(self)
+            self._host.listener = None
 
     def drain(self, grace_s: float) -> None:
         now = monotonic()
@@ -120,10 +126,13 @@ class Session:
         while (left_s := self._leave_at - monotonic()) > 0:
             await asyncio.sleep(min(left_s, DRAIN_POLL_S))
             self._give_up(self._slots.starting_after(self._leave_at))
-            if not self._core.tasks:
+            self._hand_back(only_saved=True)
+            if not self._core.tasks and not self._owes_notes:
                 break
-        self._left = True
         self._give_up(self.running())
+        await self._wait_for_notes()
+        self._left = True
+        self._hand_back(only_saved=False)
         if unanswered := len(self._core.tasks):
             self._hub.warn(
                 "worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered
@@ -137,9 +146,47 @@ class Session:
 
     def _give_up(self, tasks: list[Task]) -> None:
         for task in tasks:
-            self._core.release(task, Code.CANCELLED, monotonic())
+            self._core.drop(task, Code.CANCELLED)
+        self._parting += tasks
         self._ended(tasks)
+
+    def _hand_back(self, only_saved: bool) -> None:
+        """The seat's next worker is dealt whatever state the shard has by then."""
+        notes, parting, self._parting = self._core.notes, self._parting, []
+        for task in parting:
+            if only_saved and notes and notes.has_save(task.ticket):
+                self._parting.append(task)
+            else:
+                self._core.hand_back(task, monotonic())
         self._follow()
+
+    @property
+    def _owes_notes(self) -> bool:
+        return bool(self._core.notes) and (self._core.welcome is None or self._core.welcome.notes)
+
+    async def _wait_for_notes(self) -> None:
+        end = monotonic() + LAST_NOTES_S
+        if self._parting:
+            await asyncio.sleep(NOTES_POLL_S)
+        while self._owes_notes and monotonic() < end:
+            self._hand_back(only_saved=True)
+            await asyncio.sleep(NOTES_POLL_S)
+        if self._owes_notes:
+            name = self._core.hello.name
+            self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
+
+    def _take_note(self, note: TaskNote) -> None:
+        self._core.note(note, monotonic())
+        if self._core.welcome and not self._core.welcome.notes:
+            self._complain("notes", "cannot save state or count spend until its node and relay are upgraded")
+        self._tell_refusals()
+        self._follow()
+
+    def _tell_refusals(self) -> None:
+        while self._core.notes is not None and self._core.notes.refusals:
+            self._complain(
+                "refused note", f"has lost a task's save or spend: {self._core.notes.refusals.pop()}"
+            )
 
     async def _stay_connected(self) -> None:
         for runner in self._runners.values():
@@ -242,6 +289,7 @@ class Session:
             self._slots.add(task)
         if ended:
             self._ended(ended)
+        self._tell_refusals()
         self._follow()
 
     def _ended(self, tasks: list[Task]) -> None:

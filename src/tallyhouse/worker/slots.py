@@ -54,6 +54,7 @@ class Slots:
         self._waiting: dict[Task, None] = {}  # for a slot, oldest first
         self._retries: dict[Task, int] = {}  # how many each has had
         self._timers: dict[Task, asyncio.TimerHandle] = {}  # of tasks that are to start later
+        self._timeouts: dict[Task, asyncio.TimerHandle] = {}
 
     def add(self, task: Task) -> None:
         if task.outcome:  # one read can both bring a task and cancel it
@@ -66,7 +67,7 @@ class Slots:
     def stop(self, task: Task) -> None:
         """Call this as soon as the core has dropped the task, before the next flush."""
         self._waiting.pop(task, None)
-        self._retries.pop(task, None)
+        self._forget(task)
         if timer := self._timers.pop(task, None):
             timer.cancel()
         if runner := self._running.get(task):
@@ -91,7 +92,20 @@ class Slots:
         else:
             self._running[task] = runner
             task.host = self._host
+            if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
+                limit_s = task.offer.extra.timeout_ms / 1000
+                self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
             runner.start(task, self._finish)
+
+    def _time_out(self, task: Task, limit_s: float) -> None:
+        task.is_timed_out = True
+        self._answer(task, of_text(ERROR, f"The task ran past the job's task_timeout of {limit_s:g} s."))
+        self.stop(task)
+
+    def _forget(self, task: Task) -> None:
+        self._retries.pop(task, None)
+        if timer := self._timeouts.pop(task, None):
+            timer.cancel()
 
     def _finish(self, task: Task, result: Result, stopped: bool = True) -> None:
         if not stopped:
@@ -131,7 +145,7 @@ class Slots:
             self._answer(task, failure)
 
     def _answer(self, task: Task, result: Result) -> None:
-        self._retries.pop(task, None)
+        self._forget(task)
         self._core.finish(task, result, monotonic())
         self._changed()
 

@@ -3,6 +3,7 @@
 import math
 import struct
 import time
+from collections.abc import Callable
 from typing import Any, Literal, Protocol
 
 import xxhash
@@ -10,7 +11,9 @@ from msgspec import Struct
 
 from tallyhouse import values
 from tallyhouse.errors import Invalid
+from tallyhouse.model.notes import Amounts, Meta, checked_amounts, encode_state
 from tallyhouse.model.outcome import FIRST_CODE, Code
+from tallyhouse.wire.mesh import SHARD_BITS
 from tallyhouse.wire.worker import Offer
 
 _field = struct.Struct("<I").unpack_from
@@ -38,17 +41,32 @@ class Retry(Exception):
         super().__init__(reason)
 
 
+class TaskNote(Struct, tag=True, array_like=True):
+    """What a task has saved or spent."""
+
+    ticket: bytes
+    state: bytes | None = None
+    amounts: Amounts = {}
+
+
 class Host(Protocol):
     """The way from a handler back to its worker, which may be in another process."""
 
     @property
     def draining(self) -> bool: ...
+    def send(self, note: TaskNote) -> None:
+        """From any thread, without waiting for the cluster."""
 
 
 class LocalHost:
     """For handlers in the worker's own process."""
 
     draining = False
+    listener: Callable[[TaskNote], None] | None = None  # while it serves
+
+    def send(self, note: TaskNote) -> None:
+        if self.listener:
+            self.listener(note)
 
 
 class Task(Struct, gc=False, eq=False):
@@ -67,6 +85,8 @@ class Task(Struct, gc=False, eq=False):
     note: Any = None  # free for the core's host
     _input: Any = _UNDECODED
     host: Host = LocalHost()  # set when it starts
+    state: bytes | None = None  # the last that it has saved on this worker
+    is_timed_out: bool = False
 
     @property
     def input(self) -> Any:
@@ -99,6 +119,32 @@ class Task(Struct, gc=False, eq=False):
         return number
 
     @property
+    def attempt(self) -> int:
+        """Which worker this is for the seat, from 1."""
+        return 1 + (int.from_bytes(self.ticket[12:14], "little") >> SHARD_BITS)
+
+    @property
+    def meta(self) -> Meta:
+        """What the input was submitted with, which is no part of the question."""
+        return dict(self.offer.extra.meta) if self.offer.extra else {}
+
+    @property
+    def saved(self) -> Any:
+        """The last state that was saved for this seat, by this worker or an earlier one, or None."""
+        data = self.state or (self.offer.extra.saved if self.offer.extra else None)
+        return None if data is None else values.decode(data)
+
+    def save(self, state: object) -> None:
+        """Keep up to 64 KiB for the seat's next worker. It does not wait, and the state is in no seal."""
+        self.state = encode_state(state)
+        self.host.send(TaskNote(self.ticket, self.state))
+
+    def spend(self, /, **amounts: float) -> None:
+        """Add to the job's `spent`, as in `task.spend(tokens=n)`. It counts whatever becomes of the task."""
+        if checked := checked_amounts("the spend", amounts):
+            self.host.send(TaskNote(self.ticket, amounts=checked))
+
+    @property
     def seed(self) -> int:
         """32 bits, which every random generator accepts, fixed by the job's name, the round and the seat."""
         return xxhash.xxh32_intdigest(self.offer.job.encode() + self.ticket[4:12])
@@ -116,7 +162,7 @@ class Task(Struct, gc=False, eq=False):
     @property
     def cancelled(self) -> bool:
         """Whether the result is no longer wanted. A thread cannot be interrupted, but it can poll this."""
-        return self.outcome != 0 and not self.row
+        return self.is_timed_out or (self.outcome != 0 and not self.row)
 
     @property
     def draining(self) -> bool:

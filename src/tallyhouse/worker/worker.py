@@ -291,6 +291,7 @@ class Worker:
             slots=self.slots,
             keys=True,
             once=True,
+            notes=True,
         )
 
     def _forget(self) -> None:

@@ -257,7 +257,7 @@ class Worker(Machine):
             assignment.dropped_at = self.clock.now
             if task:
                 assignment.declined = True
-                self.core._drop(task, Code.CANCELLED)
+                self.core.drop(task, Code.CANCELLED)
                 self.core._controls.append(wire.ROW.pack(task.ticket, wire.RELEASED, wire.DECLINED))
                 self.core._hurry(self.process.time())
                 self.on_decline(work)

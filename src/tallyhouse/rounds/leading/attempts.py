@@ -62,6 +62,10 @@ class Attempts:
         self._numbers = Counts([])  # of the current attempt
         self._retries = Counts([])  # the earlier attempts that count
 
+    def widen(self, seats: Bitmap) -> None:
+        self.unsent |= seats & ~self._seats
+        self._seats = seats
+
     def restore(self, log: SeatLog) -> None:
         self._numbers = Counts(list(map(unpack, log.numbers)))
         self._retries = Counts(list(map(unpack, log.retries)))

@@ -161,7 +161,11 @@ class QuietRound(Struct, eq=False, gc=False):
 
 def may_be_quiet(round_: Round) -> bool:
     spec, is_cancelled = round_.spec, round_.asked.is_withdrawn or round_.stopped_with
-    return spec.fanout <= MOST_SEATS and not (spec.panel or is_cancelled) and round_.version != UNDECIDED
+    return (
+        spec.fanout <= MOST_SEATS
+        and not (spec.panel or spec.wave or is_cancelled)
+        and round_.version != UNDECIDED
+    )
 
 
 def inherit(round_: Round, results: RoundResults, bundle: Bundle) -> QuietRound | None:

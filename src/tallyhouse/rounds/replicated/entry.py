@@ -6,10 +6,11 @@ from msgspec import Struct
 from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal import SealRecord, Trail
 from tallyhouse.rounds.replicated.state import Earlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
+from tallyhouse.wire.mesh import SeatNote
 
 FORMAT = 5  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
@@ -81,6 +82,9 @@ class Entry(Struct, array_like=True):
     origin: Origin | None = None  # of that cut
     reviews: bool = False  # its seals' rounds may retire once late work fills them. Early format 4 lacks it.
     numbering: tuple[int, int] | None = None  # the leader's before this entry, for replicas to compare
+    notes: list[SeatNote] = []  # these three are applied before `seals`
+    trails: dict[int, Trail] = {}  # news of rounds that keep their values: see trails.py
+    widened: list[int] = []  # rounds that get another wave
 
 
 _decoder = Decoder(Entry)

@@ -13,11 +13,12 @@ A restore brings them back to the queue, so it **excuses** whatever it finds pas
 from collections.abc import Iterable
 
 from tallyhouse import limits
+from tallyhouse.model.notes import Meta, meta_bytes
 from tallyhouse.rounds.replicated.state import Job, Queued
 
 RECORD_BYTES = 128  # besides the input and its label, of what a backup holds for each
 FORMAT_4_RECORD_BYTES = 512
-LABEL_COPIES = 3
+LABEL_COPIES = 3  # `meta` counts as many times, since a backup reads a job's all at once
 SMALL_SHARE = 64  # the part of the free bytes that one job may hold on a crowded shard
 SHELVE_BYTES = 256  # a smaller input takes about as much room as the record of it
 SHELVE_SHARE = 0.25  # of its room, past which a job shelves
@@ -30,7 +31,7 @@ def excuse_excess(jobs: Iterable[Job]) -> None:
     for job in jobs:
         held.add(job.id, held.cost_of(job.input))
         for asked in reversed(job.queue):
-            asked.is_excused = bool(held.refusal(job, held.cost_of(asked.input, asked.label)))
+            asked.is_excused = bool(held.refusal(job, held.cost_of(asked.input, asked.label, asked.meta)))
             held.add(job.id, held.cost_of_asked(asked))
 
 
@@ -41,12 +42,14 @@ class HeldInputs:
         self.total, self.record_bytes = 0, record_bytes
         self._by_job: dict[int, int] = {}
 
-    def cost_of(self, data: bytes | None, label: bytes = b"") -> int:
-        return 0 if data is None else len(data) + LABEL_COPIES * len(label) + self.record_bytes
+    def cost_of(self, data: bytes | None, label: bytes = b"", meta: Meta | None = None) -> int:
+        beside = len(label) + meta_bytes(meta) if meta else len(label)
+        return 0 if data is None else len(data) + LABEL_COPIES * beside + self.record_bytes
 
     def cost_of_asked(self, asked: Queued) -> int:
         size = 0 if asked.is_excused else len(asked.input)
-        return size + LABEL_COPIES * len(asked.label) + self.record_bytes
+        beside = len(asked.label) + meta_bytes(asked.meta) if asked.meta else len(asked.label)
+        return size + LABEL_COPIES * beside + self.record_bytes
 
     def add(self, job_id: int, cost: int) -> None:
         """A negative cost lets go."""

@@ -16,6 +16,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.audit import AuditLog
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
+from tallyhouse.model.notes import checked_meta
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.model.teams import listed_name
@@ -116,10 +117,10 @@ class Jobs(dict[int, Job]):
         if call.after not in (None, last) and not command.replaces:
             raise Conflict(f"job {job.name!r} is at round {last}, not {call.after}: another driver went on")
         self._check_queue(job)
-        self._hold(job, len(call.input), self.held.cost_of(call.input, label))
+        self._hold(job, len(call.input), self.held.cost_of(call.input, label, call.meta))
         _wake(job, clock, job.has_input)
         queued = Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
-        queued.owners = (call.owner,) if call.owner else ()
+        queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
         job.queue.append(queued)
         job.labels[label] = last + 1, input_hash
         if self.format > 3 and command.replaces:
@@ -162,7 +163,7 @@ class Jobs(dict[int, Job]):
         """Raise what a submit that needs a new round would raise now, so that it need not be logged."""
         self._check_call(job, call)
         self._check_queue(job)
-        if refusal := self.held.refusal(job, self.held.cost_of(call.input, label_of(call))):
+        if refusal := self.held.refusal(job, self.held.cost_of(call.input, label_of(call), call.meta)):
             raise Overloaded(refusal)
 
     def standing_refusal(self, job: Job, rounds: int = 1) -> str:
@@ -220,7 +221,10 @@ class Jobs(dict[int, Job]):
         job.stamps.check(call.seen, labels_of(call))
         revives = call.input is not None or call.spec or call.state in ("running", "paused")
         only_releases = job.held and call.state == "running" and call.input is None and not call.spec
-        if revives and not job.takes_inputs and not only_releases:
+        only_funds = (
+            not job.ended and call.spec.keys() == {"budget"} and call.input is None and not call.state
+        )
+        if revives and not job.takes_inputs and not (only_releases or only_funds):
             raise JobClosed(f"job {job.name!r} is closed")
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
@@ -373,6 +377,8 @@ class Jobs(dict[int, Job]):
             check_name("key", call.key)
         if call.version:
             check_name("version", call.version)
+        if call.meta:
+            checked_meta(call.meta)
         limits.check_size("the request id", len(call.request), 64)
         _check_input(job.spec, call.input)
 
@@ -389,8 +395,7 @@ class Jobs(dict[int, Job]):
 
     @staticmethod
     def _check_spec(spec: JobSpec, standing: bytes | None) -> None:
-        if spec.close == "decided" and not spec.aggregate.votes:
-            raise Invalid('close="decided" needs a Vote')
+        spec.check_aggregate()
         if standing is not None:
             if spec.every is None:
                 raise Invalid("a standing input needs `every`; submit inputs one by one instead")

@@ -26,13 +26,13 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.rounds.replicated import _sheet, pages, records
+from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs, fitted
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.settling import Settling
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, is_filled, new_sheet, rules_of
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of, is_filled, new_sheet, rules_of
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
 from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
@@ -58,6 +58,7 @@ class Machine:
         self.rounds: dict[int, Round] = {}
         self.open = self.jobs.open
         self.open_specs = OpenSpecs()
+        self.trailed: dict[int, Round] = {}  # the open rounds that keep their values
         self.just_opened: list[Round] = []  # by the last entry
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
@@ -117,7 +118,9 @@ class Machine:
         if self.jobs.originals:
             sealing = [round_key(seal.job_id, seal.round) for seal in entry.seals]
             given = [*_sheet.origins(entry.runs), *_sheet.spans_by_target(entry.runs)]
-            self.jobs.originals.keep([*given, *entry.errors, *entry.seats, *sealing])
+            self.jobs.originals.keep(
+                [*given, *entry.errors, *entry.seats, *entry.trails, *entry.widened, *sealing]
+            )
         _sheet.record(self.sheets, entry.runs)
         for key in _sheet.rounds_given_blobs(entry.runs) if entry.format > 1 else ():
             if self.sheets[key].blob_bytes > pages.MANY_BYTES:
@@ -127,6 +130,12 @@ class Machine:
             self.open[key].errors = self.open[key].errors_with(errors)
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
+        if entry.notes:
+            notes.record(self, entry.notes)
+        if self.trailed and entry.format > 4:
+            trails.record(self.trailed, entry)
+        for key in entry.widened:
+            self._widen(self.open[key])
         if entry.seals:
             self._settling.record(entry)
         for skip in entry.skips:
@@ -160,6 +169,16 @@ class Machine:
             self._unkeyed[job_of(key), round_.asked.input_hash] += 1
         if not round_.sealed:
             self.open[key] = round_
+            if round_.spec.keep_values:
+                self.trailed[key] = round_
+
+    def _widen(self, round_: Round) -> None:
+        old, sheet, job_id = round_.spec, self.sheets[round_.key], job_of(round_.key)
+        round_.spec = old.with_seats(round_.next_fanout)
+        cells = sheet.cells.ljust(round_.spec.fanout * SEAT_OUTCOME.itemsize, b"\0")
+        self.sheets[round_.key] = new_sheet(round_, image_of(sheet), cells)
+        self._count(job_id, old, -1, are_sealed=False)
+        self._count(job_id, round_.spec, 1, are_sealed=False)
 
     def _count(self, job_id: int, spec: JobSpec, rounds: int, are_sealed: bool) -> None:
         self.jobs.seats_held += spec.fanout * rounds
@@ -244,6 +263,11 @@ class Machine:
             round_.version, round_.stood_still, job.unreported_skips = judges, self.stood_still, 0
             if version > 4:
                 round_.has_twin = asked.key is None and (job.id, asked.input_hash) in self._unkeyed
+            if spec.wave:
+                round_.most_seats, own = own.fanout, spec.with_seats(min(spec.wave, own.fanout))
+                round_.spec = own
+            if spec.keep_inputs and not asked.is_withdrawn:
+                self._keep_input(job, round_)
             job.awaits_workers &= version > 3 and asked.is_withdrawn  # which needs no workers
             self.just_opened.append(round_)
             if own is spec:
@@ -254,6 +278,13 @@ class Machine:
         self._count(job.id, spec, alike, are_sealed=False)
         if version > 4:
             job.latest_due = max(job.latest_due, started + spec.deadline)
+
+    def _keep_input(self, job: Job, round_: Round) -> None:
+        """Now, since it may be shelved by the seal. A seal is kept from the job's latest deadline then."""
+        spec = round_.spec
+        until = max(job.latest_due, round_.due + spec.deadline) + SHELF_S + (spec.keep or math.inf)
+        self._store(records.kept_input_key(job.id, round_.number), round_.asked.input, until)
+        job.has_kept_inputs = True
 
     def _submit(self, command: CheckedSubmit) -> int:
         number = self.jobs.submit(command, self.clock)

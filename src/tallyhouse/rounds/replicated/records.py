@@ -77,6 +77,10 @@ def input_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"i", number)
 
 
+def kept_input_key(job: int, number: int) -> bytes:
+    return _KEY.pack(job, b"q", number)
+
+
 def pages_prefix(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"p", number)
 
@@ -137,7 +141,7 @@ def may_replace(record: Record) -> bool:
 def round_of(record: Record) -> int | None:
     """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
     match record.key[4:5]:
-        case b"s" | b"d" | b"p":
+        case b"s" | b"d" | b"p" | b"q":
             return int.from_bytes(record.key[5:9])
         case b"k" | b"r":
             return label_decoder.decode(record.body).round

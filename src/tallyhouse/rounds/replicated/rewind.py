@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.stamps import Stamps
-from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.state import Job, Queued, Saved
 from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.mesh import round_key
 
@@ -32,13 +32,17 @@ def unsealed(machine: Machine, job: Job, first: int = 0, count: int = 1 << 32) -
 def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
     had_opened = max(job.had_opened, job.opened)
-    queue = [
-        each if each is _SETTLED else replace(each, input=b"", owners=()) for each in unsealed(machine, job)
-    ]
+    queue = [each if each is _SETTLED else _rewound(each) for each in unsealed(machine, job)]
     job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
     job.labels, job.had_opened = {}, had_opened  # `put_back` makes the labels
     job.early_count = job.retired_place = 0
     return replace(job, state="running", closing=True) if job.ended and queue else job
+
+
+def _rewound(asked: Queued) -> Queued:
+    """Its seats' attempts are numbered afresh, so any later save supersedes those that it has."""
+    saved = asked.saved and {seat: Saved(each.state) for seat, each in asked.saved.items()}
+    return replace(asked, input=b"", owners=(), saved=saved)
 
 
 def put_back(job: Job, inputs: dict[int, bytes]) -> None:

@@ -13,7 +13,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import astuple
 
 from tallyhouse.model.seal import VALUES_APART, Detail, KeptValues, SealRecord
-from tallyhouse.rounds.replicated import pages, records
+from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.sheets import contributions
@@ -79,6 +79,8 @@ class Settling:
             detail = Detail(contributors)
             if spec.keep_values or round_.pages or seal.is_stored_apart:
                 detail.values = self._store_values(round_, sheet, seal, sealed_by)
+            if spec.keep_values:
+                detail.trail = trails.at_seal(machine.trailed.pop(round_.key), sheet)
             has_many = unretired >= MANY_ROUNDS
             retire_at = max(clock, self._needed_until(job, round_, seal, has_many))
             job.retire_at = max(job.retire_at, retire_at)

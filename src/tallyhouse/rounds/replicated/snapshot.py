@@ -120,7 +120,7 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
             _compress(live),
             *([], [], []),
             [len(queue) - 1 for queue in queues],
-            _in_pieces(((queued, len(queued.input)) for queue in queues for queued in queue), rest),
+            _in_pieces(((queued, queued.size) for queue in queues for queued in queue), rest),
             replace(definitions, uses=definitions.uses[: len(specs)]),
             _in_pieces(_parts(frozen, places), rest),
             _in_pieces(
@@ -137,7 +137,7 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
 def _parts(frozen: Frozen, places: dict[int, int]) -> Iterator[tuple[Any, int]]:
     """Each `_Part`, with its size."""
     for round_, image, cells in frozen.read():
-        runs, size = image.accepted_runs, len(cells) + len(round_.asked.input)
+        runs, size = image.accepted_runs, len(cells) + round_.asked.size
         first = runs[:PIECE_BYTES]
         yield (first, replace(round_, spec=places[id(round_.spec)]), image.others, cells), size + len(first)
         for at in range(PIECE_BYTES, len(runs), PIECE_BYTES):

@@ -10,8 +10,9 @@ from msgspec import Struct, field
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec, describe_version
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
+from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal import SealRecord, Trail
 from tallyhouse.rounds.replicated.stamps import Stamps
 
 ERROR_SAMPLES = 3  # of one round
@@ -20,6 +21,23 @@ LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
 OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its next input
 
 Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
+
+
+class Saved(Struct, array_like=True, gc=False):
+    """A seat's state, and what orders it among others: see notes.py."""
+
+    state: bytes
+    attempt: int = -1
+    worker: int = 0
+    serial: int = 0
+
+
+class Account(Struct, array_like=True, gc=False):
+    """What has been counted of one worker's latest spend on a job."""
+
+    number: int
+    totals: Amounts
+    at: float
 
 
 class Queued(Struct, array_like=True, gc=False):
@@ -33,6 +51,14 @@ class Queued(Struct, array_like=True, gc=False):
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
     owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
     is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count
+    meta: Meta | None = None
+    saved: dict[int, Saved] | None = None  # by seat, once its round has opened
+
+    @property
+    def size(self) -> int:
+        """Roughly, in a snapshot."""
+        states = sum([len(each.state) for each in self.saved.values()]) if self.saved else 0
+        return len(self.input) + states + (limits.META_BYTES if self.meta else 0)
 
     @property
     def bound_version(self) -> str | None:
@@ -83,6 +109,22 @@ class Job(Struct, array_like=True):
     early_labels: dict[bytes, int] = {}  # the latest such round of each key that has an unsettled one too
     latest_due: float = 0.0  # of its rounds' deadlines
     retired_place: int = 0  # the highest `Round.place` that has left memory
+    spent: Amounts = {}
+    accounts: dict[int, Account] = {}  # by worker, the oldest first
+    has_kept_inputs: bool = False  # in any round
+
+    @property
+    def over_budget(self) -> str:
+        """Why its budget lets it start no round, or ""."""
+        for name, most in self.spec.budget.items() if self.spec.budget else ():
+            if (spent := self.spent.get(name, 0)) >= most:
+                return f"it has spent {describe(spent)} {name}, and its budget is {describe(most)}"
+        return ""
+
+    @property
+    def is_halted(self) -> bool:
+        """Whether it opens only the rounds that a restore put back."""
+        return self.state == "paused" or (self.spec.budget is not None and bool(self.over_budget))
 
     @property
     def settled(self) -> int:
@@ -131,7 +173,7 @@ class Job(Struct, array_like=True):
 
     @property
     def runs(self) -> bool:
-        return self.state == "running" and not self.held
+        return self.state == "running" and not (self.held or self.is_halted)
 
     @property
     def to_reopen(self) -> int:
@@ -143,7 +185,7 @@ class Job(Struct, array_like=True):
         """How many more rounds its state and its room let it open."""
         if self.held:
             return 0
-        return min(self.room, self.to_reopen) if self.state == "paused" else self.room
+        return min(self.room, self.to_reopen) if self.is_halted else self.room
 
     @property
     def awaited_version(self) -> str | None:
@@ -215,6 +257,7 @@ class Job(Struct, array_like=True):
             withdrawn=self.withdrawn,
             recent_deadlines=self.recent_deadlines,
             blocked=blocked,
+            spent=self.spent,
         )
 
 
@@ -264,6 +307,13 @@ class Round(Struct, array_like=True, gc=False):
     stopped_with: int = 0  # once a cancel or a delete has stopped it: the refusal for its further results
     place: int = 0  # among its job's rounds, in the order of settling
     is_whole: bool = False  # its seats were all fresh at its seal, and its detail says so
+    trail: Trail | None = None  # until its seal, if it keeps its values
+    most_seats: int = 0  # of all its waves. The fan-out in its `spec` is that of those offered so far.
+
+    @property
+    def next_fanout(self) -> int:
+        """With another wave, if it has one left."""
+        return max(self.spec.fanout, min(self.most_seats, self.spec.fanout + (self.spec.wave or 0)))
 
     @property
     def number(self) -> int:

@@ -8,7 +8,7 @@ const CLOSED = {
   quorum: "on its quorum",
   cancelled: "when it was cancelled",
   deadline: "at its deadline",
-  decided: "once the vote was decided",
+  decided: "once its answer was decided",
   exhausted: "once no seat could add to it",
 };
 

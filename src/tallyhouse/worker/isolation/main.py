@@ -114,7 +114,7 @@ class Process:
 
     def _run(self, run: Run, failure: Result | None) -> None:
         redaction.learn(json.loads(run.secrets))
-        task = Task(run.ticket, run.offer, run.starts, host=self._worker)
+        task = Task(run.ticket, run.offer, run.starts, host=self._worker, state=run.state)
         result = failure or call_plain(self._handler, self._runner.run, task)
         if result[0] == ERROR and result[2] and b"Bad file descriptor" in result[2]:
             result = of_text(ERROR, f"{result[2].decode()}\n{_DESCRIPTOR_ADVICE}")

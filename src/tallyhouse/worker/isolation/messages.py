@@ -5,6 +5,7 @@ from msgspec import Struct
 
 from tallyhouse.wire.worker import Offer
 from tallyhouse.worker.results import Result
+from tallyhouse.worker.task import TaskNote
 
 LENGTH_BYTES = 4
 
@@ -14,6 +15,7 @@ class Run(Struct, tag=True, array_like=True):
     offer: Offer
     starts: float
     secrets: str  # as JSON: those that the process has yet to learn
+    state: bytes | None  # that the task saved in an earlier run on this worker
 
 
 class Leave(Struct, tag=True, array_like=True):
@@ -32,7 +34,7 @@ class Done(Struct, tag=True, array_like=True):
 
 
 decode_request = msgspec.msgpack.Decoder(Run | Leave).decode
-decode_reply = msgspec.msgpack.Decoder(Loaded | Done).decode
+decode_reply = msgspec.msgpack.Decoder(Loaded | Done | TaskNote).decode
 
 
 def encode(message: Struct) -> bytes:

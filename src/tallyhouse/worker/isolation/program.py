@@ -15,7 +15,7 @@ from tallyhouse.worker.isolation.main import Process
 from tallyhouse.worker.isolation.messages import Done, Leave, Loaded, Run
 from tallyhouse.worker.isolation.parcel import Parcel
 from tallyhouse.worker.results import Result, redacted_again
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Task, TaskNote
 
 _LEAST_WAIT_S = 0.2  # in which an idle pool ends
 
@@ -97,11 +97,12 @@ class Messages:
         self._tasks = 0
         self._is_spent = is_spent
         self.is_spent = False
+        self.notes: list[TaskNote] = []
 
     def request(self, task: Task) -> bytes:
         secrets = redaction.known_since(self._known)
         self._sent = len(secrets)
-        return messages.encode(Run(task.ticket, task.offer, task.starts, json.dumps(secrets)))
+        return messages.encode(Run(task.ticket, task.offer, task.starts, json.dumps(secrets), task.state))
 
     def farewell(self, wait_s: float) -> bytes:
         return messages.encode(Leave(max(wait_s - LAST_WORDS_S, _LEAST_WAIT_S)))
@@ -114,8 +115,11 @@ class Messages:
         del output[:end]
         return message
 
-    def hear(self, message: bytes) -> Result | Note:
-        reply: Loaded | Done = messages.decode_reply(message)
+    def hear(self, message: bytes) -> Result | Note | None:
+        reply: Loaded | Done | TaskNote = messages.decode_reply(message)
+        if isinstance(reply, TaskNote):
+            self.notes.append(reply)
+            return None
         if isinstance(reply, Loaded):
             if reply.error:
                 raise ValueError(reply.error)

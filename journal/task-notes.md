@@ -1,0 +1,62 @@
+# Saved state, spend and timeouts
+
+## The problem
+
+A trial in a grading team's role found three things. A 10-minute task that was killed at 400 s began again from nothing, and sealed short after 900 s of work.
+Summing a `tokens` field gave 10,996 against a bill of 11,852, and 9,574 against 11,838 with `close="decided"`, because failed, retried and cancelled calls have no result.
+And a hung call kept its seat to the deadline.
+
+So a task must tell the cluster things that are not its result, and they must outlive it. A job that uses none of this must pay nothing for each result.
+
+## The way there
+
+None of the rejected options was built, so they have no figures.
+
+| Option | Verdict |
+| --- | --- |
+| A second connection from the worker to a front, with API calls | It doubles a fleet's connections, bypasses relays, and makes a worker in another language speak two protocols. |
+| Amounts beside the result | It misses the calls that have no result, which are the problem. |
+| A hint like RETRYING, never confirmed | Spend is lost with any connection. |
+| **A row of its own kind, with a ticket, confirmed after the commit** | Chosen. The ticket already proves the job, seat, attempt and worker, and the native parsers pass such rows on with one more kind. |
+
+A relay keeps no note, since a worker resends on every WELCOME, which a relay's change of link also brings. A gateway keeps one until it is answered, so a note that reached it outlives both
+its worker and a leader. A relay re-encodes each HELLO, so one of an earlier release drops the `notes` flag, the WELCOME does not echo it, and the worker never sends what that relay would refuse.
+
+Each step is bounded: 256 KiB of saves on their way from a worker, 256 KiB from a gateway to a leader, 512 KiB in an entry, and 4 MiB of states dealt with an entry. At each step a later save replaces a waiting one.
+
+## Counting once
+
+| Option | Verdict |
+| --- | --- |
+| Totals for each task, of which the shard keeps the largest | The shard must remember every recent task: millions at full rate. |
+| Increments with serials, one in flight | The second increment waits a commit for the first, and dies with a killed worker. |
+| Totals for each worker and job | They can never be forgotten, or a worker that returns is counted again. |
+| **Totals in an account, which the worker closes once it is confirmed** | Chosen. Totals go at once and may repeat. The shard keeps one small record for each recent worker of a job. |
+
+The shard forgets an account after an hour, and a worker gives up on one after half an hour without a confirmation. So the total errs only low.
+
+A budget acts as a pause does, through `Job.is_halted`. Refusing submits would have lost a driver's place, and standing aside in admission would have kept an idle shard awake and counted the queue as demand for workers.
+
+## Where a state lives
+
+It is kept with its round's input. So snapshots read it off the loop, a backup has it, and the seal drops it, with no code of their own. History was the other choice: it would write every save to SQLite
+and read one back before each second attempt. The price is a limit of 48 MiB for a job, so that a backup's page fits a frame. Only the leader counts that room, as a refusal is never logged.
+
+A state is attached to a deal after its entry is applied. Attaching it while composing the entry would miss a save that came with the failure that caused the deal.
+A draining worker gives a seat up only once its save is confirmed.
+
+## The timeout is the worker's
+
+The worker's heartbeat thread has the timer. It sends an ordinary error, so attempts, benching and second tries need no new rule, and the leader keeps no time for any seat. A worker that is frozen as a whole is patience's business.
+The price is that a worker of an earlier release ignores the setting.
+
+## Figures
+
+One run each, on three nodes that shared three cores of a busy machine:
+
+| Case | Result |
+| --- | --- |
+| A task of 60 steps, through five drains and a kill | 61 steps ran |
+| 1,000 inputs, a tenth failing once, a budget of 30,000 tokens, and a restart of every node | 30,200 billed and 30,200 counted |
+| A call that hangs, with `task_timeout=2` | Sealed `complete` after 2.0 s |
+| 10,000 tasks that save 4 KiB and spend every 10 s (`tools/time_notes.py`) | 30,126 reported and 30,126 counted |

@@ -1,0 +1,145 @@
+"""Carries tasks' saves and spend to one shard's leader, and tells their workers once those are synced.
+
+Only a seat's latest save, and a worker's latest totals for a job, wait here. They wait through a failover,
+and outlive their worker. A bounded part is on its way at a time, so that no flood of them delays a result.
+"""
+
+from collections import defaultdict, deque
+from contextlib import suppress
+from itertools import islice
+
+from msgspec import DecodeError
+from msgspec.msgpack import Decoder, encode
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.errors import Invalid
+from tallyhouse.gateway.epochs import Epochs
+from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.roster import Roster
+from tallyhouse.model.notes import checked_amounts
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.frames import frame
+from tallyhouse.wire.mesh import SeatNote, job_of, round_key
+from tallyhouse.wire.worker import NOTED, Note
+
+WINDOW_BYTES = 256 << 10  # that the leader has yet to answer
+WAITING_BYTES = 32 * limits.MIB  # past which more are dropped, for their workers to resend
+NOTE_BYTES = 256  # that each counts as, besides its blob
+
+_decode = Decoder(Note).decode
+
+Subject = tuple[int, int, int]  # a worker, and its round and seat, or else its job and -1
+Kept = tuple[SeatNote, int, int]  # with its epoch's tag, and its size
+
+
+class NoteQueue:
+    def __init__(self, roster: Roster, outbox: Outbox, epochs: Epochs) -> None:
+        self.busy = False  # it has some to send now
+        self._roster, self._outbox, self._epochs = roster, outbox, epochs
+        self._waiting: dict[int, dict[Subject, Kept]] = {}  # by job, in turn
+        self._sent: deque[Kept] = deque()
+        self._waiting_bytes: dict[int, int] = defaultdict(int)  # by job
+        self._sent_bytes = 0
+
+    def add(self, rows: Column, blobs: list[bytes], attempt: int, tag: int, now: float) -> None:
+        """RESULT rows of kind NOTE."""
+        refused = []
+        for key, worker, index, seat in rows[["key", "worker", "word", "seat"]].tolist():
+            try:
+                note = _decode(blobs[index])
+            except DecodeError:
+                continue  # it has no serial to answer
+            try:
+                _check(note)
+            except Invalid as error:
+                refused.append((worker, note.serial, str(error)))
+            else:
+                size = len(blobs[index]) + NOTE_BYTES
+                if self._has_room(job_of(key), size):
+                    self._keep((SeatNote(key, seat, attempt, worker, note), tag, size))
+        _tell(self._roster, self._outbox, refused, now)
+        self._review()
+
+    def take(self) -> list[SeatNote]:
+        """For a report."""
+        taken = []
+        while self._waiting and self._sent_bytes < WINDOW_BYTES:
+            job = next(iter(self._waiting))
+            theirs = self._waiting.pop(job)
+            note, tag, size = kept = theirs.pop(next(iter(theirs)))
+            self._waiting_bytes[job] -= size
+            if theirs:
+                self._waiting[job] = theirs
+            else:
+                del self._waiting_bytes[job]
+            self._sent.append(kept)
+            self._sent_bytes += size
+            is_lost = tag != self._epochs.tag and self._epochs.is_lost(tag, note.key)
+            taken.append(replace(note, key=round_key(job, 0)) if is_lost else note)  # its spend was real
+        self._review()
+        return taken
+
+    def settle(self, refusals: list[str], now: float) -> None:
+        """The leader's answers to the oldest that were sent, each empty unless it was refused."""
+        answered = list(islice(self._sent, len(refusals)))
+        for _ in answered:
+            self._sent_bytes -= self._sent.popleft()[2]
+        pairs = zip(answered, refusals, strict=True)
+        _tell(
+            self._roster,
+            self._outbox,
+            [(each.worker, each.note.serial, why) for (each, _, _), why in pairs],
+            now,
+        )
+        self._review()
+
+    def restart(self) -> None:
+        """A new session is sent all that the last left unanswered."""
+        while self._sent:
+            self._keep(self._sent.popleft())
+        self._sent_bytes = 0
+        self._review()
+
+    def _has_room(self, job: int, size: int) -> bool:
+        """A job may have half of what the others leave."""
+        own = self._waiting_bytes.get(job, 0)
+        return sum(self._waiting_bytes.values()) + own + 2 * size <= WAITING_BYTES
+
+    def _keep(self, kept: Kept) -> None:
+        new, job = kept[0], job_of(kept[0].key)
+        subject = (new.worker, job, -1) if new.note.save is None else (new.worker, new.key, new.seat)
+        theirs = self._waiting.setdefault(job, {})
+        old = theirs.get(subject)
+        if old is None or old[0].note.serial < new.note.serial:
+            theirs[subject] = kept
+            self._waiting_bytes[job] += kept[2] - (old[2] if old else 0)
+
+    def _review(self) -> None:
+        self.busy = bool(self._waiting) and self._sent_bytes < WINDOW_BYTES
+
+
+def refuse_notes(roster: Roster, outbox: Outbox, rows: Column, blobs: list[bytes], now: float) -> None:
+    """Rows whose tickets are not their workers'."""
+    refused = []
+    for worker, index in rows[["worker", "word"]].tolist():
+        with suppress(DecodeError):
+            refused.append((worker, _decode(blobs[index]).serial, "this worker was not offered that task"))
+    _tell(roster, outbox, refused, now)
+
+
+def _tell(roster: Roster, outbox: Outbox, answers: list[tuple[int, int, str]], now: float) -> None:
+    """Each answer is a worker, a serial and a refusal."""
+    by_connection = defaultdict(list)
+    for worker, serial, refusal in answers:
+        if connection := roster.connection_of.get(worker):
+            by_connection[connection].append((serial, refusal))
+    if by_connection:
+        outbox.send({each: frame(NOTED, encode(told)) for each, told in by_connection.items()}, now)
+
+
+def _check(note: Note) -> None:
+    if note.save is not None and note.spent:
+        raise Invalid("a note is either a save or spend")
+    limits.check_size("the encoded state", len(note.save or b""), limits.STATE_BYTES)
+    note.spent = checked_amounts("the spend", note.spent)

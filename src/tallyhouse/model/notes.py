@@ -1,0 +1,65 @@
+"""What travels beside a task: its input's `meta`, its saved state, and what it has spent."""
+
+import math
+from collections.abc import Mapping
+from numbers import Integral, Real
+
+from tallyhouse import limits, values
+from tallyhouse.errors import Invalid
+
+Amounts = dict[str, int | float]
+Meta = dict[str, str]
+
+MOST_AMOUNT = 2**63 - 1  # a whole total past this goes on as a float
+
+
+def checked_meta(meta: object) -> Meta:
+    if not isinstance(meta, Mapping) or not all(
+        isinstance(text, str) for pair in meta.items() for text in pair
+    ):
+        raise Invalid(f"meta must be a dict whose names and values are text, not {meta!r:.80}")
+    limits.check_size("meta", len(meta), limits.NOTE_NAMES, "names")
+    try:
+        limits.check_size("meta", meta_bytes(meta), limits.META_BYTES)
+    except UnicodeEncodeError as error:
+        raise Invalid(f"bad meta: {values.text_fault(error)}") from None
+    return dict(meta)
+
+
+def meta_bytes(meta: Mapping[str, str] | None) -> int:
+    return sum(len(name.encode()) + len(text.encode()) for name, text in meta.items()) if meta else 0
+
+
+def encode_state(state: object) -> bytes:
+    try:
+        data = values.encode(state)
+    except TypeError as error:
+        raise Invalid(f"the state cannot be saved: {error}") from None
+    limits.check_size("the encoded state", len(data), limits.STATE_BYTES)
+    return data
+
+
+def checked_amounts(what: str, amounts: object) -> Amounts:
+    if not isinstance(amounts, Mapping):
+        raise Invalid(f'{what} must be named amounts, such as {{"tokens": 1000}}, not {amounts!r:.80}')
+    limits.check_size(what, len(amounts), limits.NOTE_NAMES, "names")
+    checked: Amounts = {}
+    for name, amount in amounts.items():
+        if not isinstance(name, str) or not 0 < len(name) <= limits.AMOUNT_CHARS or not name.isprintable():
+            raise Invalid(f"a name in {what} must be 1 to {limits.AMOUNT_CHARS} characters, not {name!r:.80}")
+        if isinstance(amount, bool) or not isinstance(amount, Real) or not 0 <= float(amount) < 1e100:
+            raise Invalid(f"{name!r} in {what} must be a number from 0, not {amount!r:.80}")
+        checked[name] = _stored(int(amount) if isinstance(amount, Integral) else float(amount))
+    return checked
+
+
+def added(totals: Amounts, more: Amounts) -> Amounts:
+    return totals | {name: _stored(totals.get(name, 0) + amount) for name, amount in more.items()}
+
+
+def describe(amount: float) -> str:
+    return f"{amount:,.0f}" if amount == math.floor(amount) else f"{amount:,.6g}"
+
+
+def _stored(amount: float) -> float:
+    return float(amount) if amount > MOST_AMOUNT else amount

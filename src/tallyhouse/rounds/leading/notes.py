@@ -1,0 +1,99 @@
+"""Logs tasks' saves and spend, a bounded part in each entry, and gives saved states to next workers."""
+
+import math
+from collections import Counter, deque
+
+from tallyhouse import limits
+from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import Saved
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import FillSeats, SeatNote, job_of
+
+ENTRY_BYTES = 512 << 10
+NOTE_BYTES = 256  # that each counts as, besides its state
+RECOUNT_S = 0.5
+DEALT_BYTES = 4 * limits.MIB  # of saved states, with one entry
+
+Answers = list[tuple[Session, str]]  # for each note in order: why it was refused, or ""
+
+
+class Notes:
+    def __init__(self, machine: Machine) -> None:
+        self.waiting: deque[tuple[Session, SeatNote]] = deque()  # each gateway's window bounds it
+        self._machine = machine
+        self._held: Counter[int] = Counter()  # by job: bytes of states, and of some that have gone since
+        self._total, self._counted_at = 0, -math.inf
+
+    def take(self, entry: Entry) -> Answers:
+        answers, size = [], 0
+        while self.waiting and size < ENTRY_BYTES:
+            session, each = self.waiting.popleft()
+            if not session.lost:
+                answers.append((session, self._take(each, entry)))
+                size += len(each.note.save or b"") + NOTE_BYTES
+        return answers
+
+    def _take(self, each: SeatNote, entry: Entry) -> str:
+        job, round_ = self._machine.jobs.get(job_of(each.key)), self._machine.open.get(each.key)
+        if each.note.save is None and job:
+            entry.notes.append(each)
+            if len(job.spent.keys() | each.note.spent.keys()) > max(limits.NOTE_NAMES, len(job.spent)):
+                return f"job {job.name!r} counts {limits.NOTE_NAMES} names already, and no others"
+        elif each.note.save is not None and job and round_:
+            old = (round_.asked.saved or {}).get(each.seat)
+            more = len(each.note.save) - (len(old.state) if old else -NOTE_BYTES)
+            if more > 0 and not self._has_room(job.id, more, entry.clock):
+                return (
+                    f"job {job.name!r} holds {self._held[job.id]:,} bytes of saved states, and its shard "
+                    f"{self._total:,}; the limits are {limits.JOB_STATE_BYTES:,} "
+                    f"and {limits.SHARD_STATE_BYTES:,}"
+                )
+            entry.notes.append(each)
+        return ""
+
+    def _has_room(self, job: int, more: int, clock: float) -> bool:
+        """If so, it is taken."""
+        is_doubtful = self._counted_at == -math.inf or not self._fits(job, more)
+        if is_doubtful and clock > self._counted_at + RECOUNT_S:
+            self._held, self._counted_at = Counter(), clock
+            for key, round_ in self._machine.open.items():
+                for saved in round_.asked.saved.values() if round_.asked.saved else ():
+                    self._held[job_of(key)] += len(saved.state) + NOTE_BYTES
+            self._total = self._held.total()
+        if fits := self._fits(job, more):
+            self._held[job] += more
+            self._total += more
+        return fits
+
+    def _fits(self, job: int, more: int) -> bool:
+        return (
+            self._held[job] + more <= limits.JOB_STATE_BYTES
+            and self._total + more <= limits.SHARD_STATE_BYTES
+        )
+
+
+class Resumes:
+    """Bounds the saved states that go out with one entry. The other seats wait for the next look."""
+
+    def __init__(self) -> None:
+        self._room, self._clock = DEALT_BYTES, -math.inf
+
+    def affordable(self, states: dict[int, Saved], seats: Bitmap, clock: float) -> Bitmap:
+        if clock != self._clock:
+            self._room, self._clock = DEALT_BYTES, clock
+        for seat, saved in states.items():
+            if seats >> seat & 1 and self._room <= 0:
+                seats &= ~(1 << seat)
+            elif seats >> seat & 1:
+                self._room -= len(saved.state)
+        return seats
+
+
+def attach_states(states: dict[int, Saved], session: Session, order: FillSeats) -> None:
+    """Once its entry is applied, which may have brought a later save."""
+    seats = bitmaps.numbers(bitmaps.unpack(order.add)).tolist()
+    order.saved = [(seat, states[seat].state) for seat in seats if seat in states]
+    session.count_input(sum(len(state) for _, state in order.saved))

@@ -1,0 +1,63 @@
+"""Records what tasks have saved and spent. Any note may come again, or after a later one.
+
+A saved state is kept with its round's input, so it is in snapshots and backups, and goes at the seal.
+"""
+
+from collections import defaultdict
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.model.notes import added
+from tallyhouse.rounds.replicated.state import Account, Job, Saved
+from tallyhouse.wire.mesh import SeatNote, job_of
+from tallyhouse.wire.worker import ACCOUNT_S, Note
+
+if TYPE_CHECKING:
+    from tallyhouse.rounds.replicated.machine import Machine
+
+
+def record(machine: "Machine", notes: list[SeatNote]) -> None:
+    saves: dict[int, list[SeatNote]] = defaultdict(list)
+    for each in notes:
+        if each.note.save is not None and each.key in machine.open:
+            saves[each.key].append(each)
+        elif each.note.spent and (job := machine.jobs.get(job_of(each.key))):
+            _spend(job, each.worker, each.note, machine.clock)
+    machine.jobs.originals.keep(list(saves))
+    for key, some in saves.items():
+        round_ = machine.open[key]
+        states = dict(round_.asked.saved or {})  # a snapshot may be reading the last
+        for each in some:
+            new = Saved(each.note.save or b"", each.attempt, each.worker, each.note.serial)
+            if each.seat not in states or _supersedes(new, states[each.seat]):
+                states[each.seat] = new
+        round_.asked = replace(round_.asked, saved=states)
+
+
+def _supersedes(new: Saved, old: Saved) -> bool:
+    """Two workers share an attempt only if the coordinator lost the first. Either's state will do."""
+    if new.attempt != old.attempt:
+        return new.attempt > old.attempt
+    return new.worker != old.worker or new.serial > old.serial
+
+
+def _spend(job: Job, worker: int, note: Note, clock: float) -> None:
+    """A worker opens an account only once it has given up or had confirmed all of the last."""
+    old = job.accounts.get(worker)
+    if old and old.number > note.account:
+        return
+    counted = old.totals if old and old.number == note.account else {}
+    risen = {name: total for name, total in note.spent.items() if total >= counted.get(name, 0)}
+    spent = added(job.spent, {name: total - counted.get(name, 0) for name, total in risen.items()})
+    budgeted = job.spec.budget or {}
+    job.spent = {
+        name: total
+        for place, (name, total) in enumerate(spent.items())
+        if place < limits.NOTE_NAMES or name in budgeted or name in job.spent
+    }
+    job.accounts.pop(worker, None)
+    job.accounts[worker] = Account(note.account, counted | risen, clock)
+    while (oldest := next(iter(job.accounts))) and job.accounts[oldest].at < clock - 2 * ACCOUNT_S:
+        del job.accounts[oldest]
