@@ -34,7 +34,7 @@ test-speed: .venv/.dev
 	$(BIN)/$(PYTEST) $(LONE_TEST)
 
 # These run real processes, with cores to spare.
-test-processes: .venv/.dev
+test-processes: .venv/.examples
 	$(BIN)/$(PYTEST) -n $(SPARING) -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known) \
 		--deselect $(LONE_TEST)
 
@@ -146,7 +146,7 @@ formats: .venv/.dev
 # Pins the newest versions that pyproject.toml allows.
 pin:
 	$(PYTHON) -m venv --clear build/pin
-	build/pin/bin/pip install -q '.[dev]'
+	build/pin/bin/pip install -q '.[dev,examples]'
 	build/pin/bin/pip freeze --exclude tallyhouse > requirements.txt
 
 $(BIN)/python:
@@ -159,4 +159,8 @@ $(BIN)/python:
 
 .venv/.dev: .venv/.runtime
 	$(BIN)/$(INSTALL) -c requirements.txt -e '.[dev]'
+	@touch $@
+
+.venv/.examples: .venv/.dev
+	$(BIN)/$(INSTALL) -c requirements.txt -e '.[dev,examples]'
 	@touch $@
