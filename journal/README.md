@@ -34,7 +34,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear. | Yes |
 | [Partial partitions](partial-partitions.md) | A leader reaches a gateway through a follower when the direct link is cut. | The routes do. Its rules for a lost gateway's seats were [replaced](facts-about-seats.md) |
 | [Late work](late-work.md) | It waits in the gateway, behind fresh work. | Yes |
-| [Who is silent](detector.md) | A learned margin and a rule for crowds. A fixed timeout was built, and made more mistakes under loss. | Yes |
+| [Who is silent](detector.md) | A learned margin and a rule for crowds. A fixed timeout was built, and [made more mistakes](detectors.png) under loss. | Yes |
 | [The live count](live-count.md) | Gateways send the changes in their workers to every catalog replica. A worker counts until its last frame is 1.9 s old. | Yes |
 | [Benching](benching.md) | Strikes belong to a handler, a version and a deadline. | Yes |
 | [Panels](panels.md) | Each tag's seats follow the rules of a whole round. | Yes |
@@ -125,7 +125,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | Record | Outcome | Does it stand? |
 | --- | --- | --- |
 | [The baseline](baseline.md) | The first whole system carried the storm on 9 cores, with a p99 of 1.7 s or more. | As a point of comparison |
-| [The figures of 0.1.0](figures-0.1.0.md) | The storm had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
+| [The figures of 0.1.0](figures-0.1.0.md) | [The storm](storm-0.1.0.png) had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
 | [Figures from before 0.2.0](figures-before-0.2.0.md) | Behind relays, three machines carried the storm with a p99 of 1.0 to 1.6 s. | The figures are old |
 | [The figures of 0.2.0](figures-0.2.0.md) | On one machine with TLS, the storm's p99 was 1,046 ms behind relays. Direct, it was slower than on 0.1.0. Two harder scenarios broke promises. | The figures are old |
 | [The soak](soak.md) | Twenty minutes found a gateway that never caught up, uneven gateways and growing memory. | The fixes do, and the figures are old |
