@@ -79,6 +79,7 @@ def test_the_audit_names_the_token_behind_each_change_through_a_lost_leader_and_
     for _ in range(2):
         events = json.loads(run("audit", "--json", "--job", "grades"))
         assert [(each["token"], each["action"]) for each in events] == of_job
+        assert json.loads(run("audit", "--json", "--job", "evals::grades")) == events
         assert f"revoked token {maker}" in run("audit") and "deleted job grades" in run("audit")
         for name in cluster.names:
             cluster.restart(name)

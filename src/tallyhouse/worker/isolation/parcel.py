@@ -1,5 +1,6 @@
 """All that a fresh interpreter needs to run a handler as the worker's program would."""
 
+import csv
 import decimal
 import locale
 import multiprocessing
@@ -14,6 +15,7 @@ from types import ModuleType
 from typing import Any, cast
 
 import cloudpickle
+import numpy as np
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
@@ -56,9 +58,10 @@ class Parcel:
             reach = Reach([handler, *hooks, *spare.values()], own)
         self._modules = [name for name in sys.modules.copy() if name in reach.modules]
         self._sources = imports.sources_of({name: own[name] for name in self._modules if name in own})
+        subclasses = list(reach.subclasses.values())
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
         try:
-            self._functions = pickling.dump((handler, list(hooks), spare), reach.places)
+            self._functions = pickling.dump((handler, list(hooks), spare, subclasses), reach.places)
             self._variables = Capture(reach, own, imports.rebound_variables(self._sources)).variables()
         except Unsendable as error:
             raise _refusal(error) from None
@@ -89,7 +92,7 @@ class Parcel:
                 import_module(name)
             self._restore = restore = Restore(self._variables, self._places)
             restore.all()
-            handler, hooks, spare = pickling.load(self._functions, restore.find)
+            handler, hooks, spare, _subclasses = pickling.load(self._functions, restore.find)
         except Unsendable as error:
             raise _refusal(error) from None
         if guard.refusal:
@@ -141,6 +144,8 @@ def _settings() -> list[tuple[Any, ...]]:
         (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
         (socket.setdefaulttimeout, socket.getdefaulttimeout()),
         (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
+        (csv.field_size_limit, csv.field_size_limit()),
+        (_set_float_errors, np.geterr()),
         (decimal.setcontext, decimal.getcontext()),
         (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
     ]
@@ -153,6 +158,10 @@ def _set_argv(argv: list[str]) -> None:
 def _set_warnings(filters: list[Any]) -> None:
     warnings.resetwarnings()
     cast(list[Any], warnings.filters).extend(filters)
+
+
+def _set_float_errors(actions: dict[str, Any]) -> None:
+    np.seterr(**actions)
 
 
 def _set_authkey(key: bytes) -> None:

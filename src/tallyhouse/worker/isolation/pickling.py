@@ -9,6 +9,7 @@ import asyncio
 import builtins
 import ctypes
 import functools
+import inspect
 import io
 import marshal
 import mmap
@@ -32,7 +33,7 @@ from msgspec import Struct
 
 Place = tuple[str, str]  # a module, and a name in it
 
-_CACHED = type(functools.cache(int))
+CACHED = type(functools.cache(int))
 _QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 _KINDS: list[tuple[Any, str]] = [
     (_QUEUES, "a queue"),
@@ -44,6 +45,8 @@ _KINDS: list[tuple[Any, str]] = [
 ]
 _SHARED_BY_FORKS = {"connection", "heap", "queues", "shared_memory", "sharedctypes", "synchronize"}
 _ATTRIBUTES = "__defaults__", "__kwdefaults__", "__dict__", "__doc__", "__module__", "__qualname__"
+
+_classes: dict[int, type] = {}  # that this process has made, by the original's id
 
 
 class Pickled(NamedTuple):
@@ -113,6 +116,13 @@ def globals_of(function: FunctionType) -> dict[str, object]:
     return {name: function.__globals__[name] for name in names if name in function.__globals__}
 
 
+def cached_object(function: Any) -> list[object]:
+    """What a cached function with no parameters has returned, which the program may have changed since."""
+    is_held = type(function) is CACHED and function.cache_info().currsize == 1
+    is_plain = is_held and type(function.__wrapped__) is FunctionType
+    return [function()] if is_plain and not inspect.signature(function).parameters else []
+
+
 class _Call:
     """Stands for what the call returns in the other process."""
 
@@ -162,13 +172,31 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             with suppress(ValueError):  # it is empty
                 return _new_cell, (), [value.cell_contents], None, None, _fill_cell
             return _new_cell, ()
-        if kind is FunctionType and not _is_found_by_name(value):
+        if kind is FunctionType and not is_found_by_name(value):
             return self._reduce_function(value) if self._follows_functions else (int, ())
-        if kind is _CACHED and not _is_found_by_name(value):
-            return _new_cached, (value.__wrapped__, value.cache_parameters())
+        if kind is CACHED and not is_found_by_name(value):
+            return self._reduce_cached(value)
         if kind is functools.cached_property:  # it has a lock, before Python 3.12
             return kind, (value.func,), {"attrname": value.attrname}
-        return super().reducer_override(value)
+        reduced = super().reducer_override(value)
+        if issubclass(kind, type) and isinstance(reduced, tuple) and reduced[2:]:  # it is sent whole
+            return _new_class, (id(value), *reduced[:2]), *reduced[2:]
+        return reduced
+
+    def _reduce_cached(self, function: Any) -> tuple[object, ...]:
+        made = function.__wrapped__, function.cache_parameters()
+        with suppress(Unsendable):  # such as a client, which each process then makes
+            if self._follows_functions and (held := cached_object(function)):
+                _Pickler(self._places, follows_functions=False).pickled(held)
+                return (
+                    _new_cached,
+                    (*made, filled := list[object]()),
+                    (filled, held),
+                    None,
+                    None,
+                    _fill_cached,
+                )
+        return _new_cached, made
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
         space, used = function.__globals__, globals_of(function)
@@ -194,7 +222,7 @@ def _refuse_the_unshareable(value: Any) -> None:
     package, _, module = module_of(kind).partition(".")
     if package == "multiprocessing" and module in _SHARED_BY_FORKS:
         raise Unsendable(f"a multiprocessing {kind.__name__}", is_shared=True)
-    if kind is type(Struct) and not _is_found_by_name(value):  # its copy would have no fields
+    if kind is type(Struct) and not is_found_by_name(value):  # its copy would have no fields
         raise Unsendable(f"the msgspec class {value.__name__}")
     if issubclass(kind, io.IOBase) and kind not in (io.StringIO, io.BytesIO):
         overwrites = getattr(value, "mode", "") in ("r+", "rb+", "r+b")
@@ -209,7 +237,7 @@ def _refuse_the_unshareable(value: Any) -> None:
             raise Unsendable(what, is_shared=kinds is _QUEUES)
 
 
-def _is_found_by_name(function: Any) -> bool:
+def is_found_by_name(function: Any) -> bool:
     if not is_imported(module_of(function)):
         return False
     found: object = sys.modules[function.__module__]
@@ -230,8 +258,23 @@ def _fill_cell(cell: CellType, contents: list[object]) -> None:
     (cell.cell_contents,) = contents
 
 
-def _new_cached(function: Callable[..., object], parameters: dict[str, Any]) -> object:
-    return functools.lru_cache(**parameters)(function)
+def _new_class(original: int, make: Callable[..., type], args: tuple[object, ...]) -> type:
+    """Once. A second, empty one would take its place in a registry that `__init_subclass__` keeps."""
+    if original not in _classes:
+        _classes[original] = make(*args)
+    return _classes[original]
+
+
+def _new_cached(function: Any, parameters: dict[str, Any], held: list[object] | None = None) -> object:
+    @functools.wraps(function)
+    def first_what_is_held() -> object:
+        return held.pop() if held else function()
+
+    return functools.lru_cache(**parameters)(function if held is None else first_what_is_held)
+
+
+def _fill_cached(_: object, state: tuple[list[object], list[object]]) -> None:
+    state[0].extend(state[1])
 
 
 def _new_function(*parts: Any) -> FunctionType:

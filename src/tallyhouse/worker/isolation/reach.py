@@ -5,8 +5,10 @@ import gc
 import logging
 import sys
 import threading
-from collections.abc import Iterable, Sequence
-from types import FrameType, FunctionType, ModuleType
+from collections.abc import Iterable, Iterator, Sequence
+from dis import get_instructions
+from itertools import accumulate, product
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, module_of, operands
@@ -14,6 +16,8 @@ from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is
 PLAIN = (str, bytes, int, float, bool, type(None))
 _NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
 _LOOKUPS = {"eval", "exec", "globals"}
+_IMPORTS = {"import_module", "__import__", "modules"}
+_BY_NAME = {"LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"}
 _DEAD_ENDS = (*PLAIN, logging.Logger, FrameType, threading.Thread, asyncio.AbstractEventLoop)
 
 
@@ -55,6 +59,8 @@ class Reach:
         self.places: dict[int, Place] = {}
         self.numbers: dict[str, int] = {}  # global variables that might be descriptors
         self.looks_up_names = False  # whether code of the script's may use any of its variables
+        self.subclasses: dict[int, type] = {}  # of reached classes, if reached code asks for any class's
+        self._classes: list[type] = []
         self._own = own
         self._all_places = places_in(
             ((name, key), value) for name, module in own.items() for key, value in vars(module).copy().items()
@@ -73,6 +79,11 @@ class Reach:
             for key in self.names.intersection(space := vars(module).copy()):
                 if name in self._own or space[key] is sys.modules.get(f"{name}.{key}"):
                     yield space[key]
+        if "__subclasses__" in self.names:
+            self.subclasses |= {
+                id(each): each for base in self._classes for each in type.__subclasses__(base)
+            }
+            yield from self.subclasses.values()
 
     def _beyond(self, value: Any) -> Iterable[object]:
         kind = type(value)
@@ -89,8 +100,10 @@ class Reach:
             is_ours = self._is_ours(value.__globals__.get("__name__"))
             return (*parts, *self._used_by(value)) if is_ours else parts
         if issubclass(kind, type):
-            parts = self._own.get(module_of(value)), value.__bases__, dict(vars(value)), kind
-            return parts if self._is_ours(module_of(value)) else ()
+            if not self._is_ours(module_of(value)):
+                return ()
+            self._classes.append(value)
+            return self._own.get(module_of(value)), value.__bases__, dict(vars(value)), kind
         if issubclass(kind, _DEAD_ENDS) or module_of(kind).startswith("tallyhouse."):
             return ()
         return kind, *gc.get_referents(value)
@@ -108,6 +121,39 @@ class Reach:
         used = globals_of(function)
         self.numbers.update({name: value for name, value in used.items() if type(value) is int})
         yield from used.values()
-        for name in operands(function.__code__, "IMPORT_NAME"):
-            yield self._own.get(name)
-            yield self._own.get(f"{space.get('__package__')}.{name}".rstrip("."))
+        yield from map(self._own.get, _imported_by(function))
+        for name in self._own.keys() & self._searched_by(function):
+            self.names.update(key for key in vars(self._own[name]).copy() if not key.startswith("__"))
+            yield self._own[name]
+
+    def _searched_by(self, function: FunctionType) -> Iterator[str]:
+        """The modules in which it may look up any name."""
+        home = function.__globals__.get("__name__", "")
+        if not _LOOKUPS.isdisjoint(operands(function.__code__, "LOAD_GLOBAL")):
+            yield home
+        for code in codes_in(function.__code__):
+            yield from _passed_on(code, function.__globals__)
+            if not _IMPORTS.isdisjoint(code.co_names):
+                texts = [each for each in code.co_consts if isinstance(each, str)]
+                packages = tuple(each for each in texts if each.endswith("."))  # as in f"graders.{name}"
+                yield from (name for name in self._own if name in texts or name.startswith(packages))
+                yield from [home] if "__name__" in code.co_names else []
+
+
+def _imported_by(function: FunctionType) -> Iterator[str]:
+    """Every module that its import statements may mean."""
+    packages = accumulate(str(function.__globals__.get("__package__")).split("."), "{}.{}".format)
+    names, members = (operands(function.__code__, each) for each in ("IMPORT_NAME", "IMPORT_FROM"))
+    return (".".join(filter(None, parts)) for parts in product(["", *packages], names, ["", *members]))
+
+
+def _passed_on(code: CodeType, space: dict[str, Any]) -> Iterator[str]:
+    """The modules that it uses for more than a named attribute, as `getattr(rubrics, name)` does."""
+    held: Any = None
+    for step in get_instructions(code):
+        is_module = type(held) is ModuleType
+        if is_module and step.opname in _BY_NAME and step.argval != "__dict__":
+            held = vars(held).get(step.argval)
+        elif step.opname != "EXTENDED_ARG":
+            yield from [held.__name__] if is_module else []
+            held = space.get(step.argval) if step.opname == "LOAD_GLOBAL" else None

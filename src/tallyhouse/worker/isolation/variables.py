@@ -1,21 +1,35 @@
 """Carries the variables of imported modules, since a fresh import has none of what the program set later.
 
 A value that the import makes alike is left alone. One that cannot be pickled, such as a client, is left to
-the import too. That is an error if the import makes no such thing, or if the program may have replaced it.
+the import too, and gets its settings. That is an error if the import makes no such thing, or if the program
+may have replaced it.
 """
 
 import sys
+import threading
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from contextvars import ContextVar, copy_context
 from enum import EnumType
-from types import CellType, FunctionType, ModuleType
+from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from tallyhouse.worker.isolation import pickling
-from tallyhouse.worker.isolation.pickling import Pickled, Place, Unsendable, module_of
+from tallyhouse.worker.isolation.pickling import (
+    CACHED,
+    Pickled,
+    Place,
+    Unsendable,
+    is_found_by_name,
+    module_of,
+)
 from tallyhouse.worker.isolation.reach import PLAIN, Reach, is_library, places_in
 
 _MISSING = object()
+_RETURNED = "()"  # the part of a cached function that is its result
+_DEFAULTS = "__defaults__", "__kwdefaults__"
+_HANDLES = {"fd", "fileno", "handle", "pid"}  # numbers that mean nothing to another process
+_SETTING_BYTES = 1 << 16
 _PLAIN_NEW: object = object.__new__  # of a class whose objects have no state but their attributes
 
 
@@ -45,7 +59,7 @@ class Capture:
                 if name in self._own and not key.startswith("__"):
                     is_wanted = key in self._reach.names or type(value) in PLAIN
                 else:
-                    is_wanted = type(value) in PLAIN and not key.startswith("_")
+                    is_wanted = _is_plain(value) and not key.startswith("_")
                 if is_wanted and (state := self._of_variable((name, key), value)):
                     found[name, key] = state
         return found
@@ -54,29 +68,70 @@ class Capture:
         path = ".".join(place)
         is_code = callable(value) and (issubclass(type(value), type) or hasattr(type(value), "__get__"))
         if is_code and module_of(value) == place[0] and place not in self._rebound:
-            data = {key: each for key, each in _parts(value).items() if self._is_data(value, key, each)}
-            return self._in_parts(path, value, "code", data) if data else None
+            is_alias = getattr(value, "__qualname__", place[1]) != place[1] and is_found_by_name(value)
+            if not (is_alias or _is_the_scripts(value)):
+                return self._of_code(path, value)
         state = self._of(path, value, _others(self._reach.places, place))
         if isinstance(state, Unsent) and place in self._rebound:
             raise Unsendable(state.what, variable=path)
         return state
 
-    def _is_data(self, code: object, key: str, value: object) -> bool:
-        """Whether a class or a function keeps state there."""
-        is_used = key in self._reach.names or key in _cells(code)
-        is_code = callable(value) or hasattr(type(value), "__get__")
-        return is_used and not (is_code or key.startswith("__") or isinstance(code, EnumType))
+    def _of_code(self, path: str, code: Any) -> Unsent | None:
+        """The state that a class or a function keeps, and that of what its body defines."""
+        if isinstance(code, EnumType):
+            return None
+        data, inner = {}, {}
+        for key, each in _parts(code).items():
+            if _is_defined_in(code, key, each):
+                inner[key] = self._of_code(f"{path}.{key}", each)
+            elif self._is_data(code, key, each):
+                data[key] = each
+        for each in pickling.cached_object(code):  # any other kind is only a saving
+            if type(each) in (dict, list, set) or module_of(type(each)) in self._own:
+                data[_RETURNED] = each
+        state = self._in_parts(path, code, "code", data)
+        state.parts.update({key: each for key, each in inner.items() if each})
+        return state if state.parts else None
+
+    def _is_data(self, code: object, key: str, value: Any) -> bool:
+        """Whether the program may have set or filled that part of a class or a function."""
+        kind = type(value)
+        if key in _DEFAULTS:
+            defaults = value.values() if kind is dict else value or ()
+            return any(type(each) in (dict, list, set) and each for each in defaults)
+        if _is_the_scripts(value) or key.startswith("__"):
+            return _is_the_scripts(value)
+        if key not in self._reach.names and key not in _cells(code):
+            return _is_plain(value) and not key.startswith("_")
+        if issubclass(type(held := _unwrapped(value)), FunctionType | type):
+            return isinstance(code, type) and (is_found_by_name(held) or held.__name__ == "<lambda>")
+        return kind is MethodType or not hasattr(kind, "__get__")
 
     def _of(self, path: str, value: Any, places: Mapping[int, Place]) -> Pickled | Unsent:
         try:
             return pickling.dump(value, places)
         except Unsendable as error:
-            is_open = type(value) in (dict, list) or module_of(type(value)) in self._own
+            is_open = type(value) in (dict, list, ContextVar) or module_of(type(value)) in self._own
             parts = _parts(value) if is_open and id(value) not in self._inside else {}
             if error.is_shared and not parts:
                 error.variable = path
                 raise
+            if not is_open and (is_library(module_of(type(value))) or type(value) is threading.local):
+                return Unsent(_kind(value), error.what, self._settings_of(value))
             return self._in_parts(path, value, error.what, parts)
+
+    def _settings_of(self, client: object) -> dict[str, Pickled | Unsent]:
+        """The small attributes of a library's object. Private flags and numbers describe its connections."""
+        found: dict[str, Pickled | Unsent] = {}
+        for key, value in _parts(client).items():
+            is_public = not key.startswith("_") or hasattr(type(client), key[1:])
+            is_text = type(value) in (str, dict) and _is_plain(value)
+            if (is_public or is_text) and key.lstrip("_") not in _HANDLES and not key.startswith("__"):
+                with suppress(Unsendable):
+                    state = pickling.dump(value, self._reach.places)
+                    if len(state.data) <= _SETTING_BYTES and not state.buffers:
+                        found[key] = state
+        return found
 
     def _in_parts(self, path: str, value: object, what: str, parts: Mapping[Any, object]) -> Unsent:
         self._inside.add(id(value))
@@ -105,10 +160,14 @@ class Restore:
         return vars(module)[name]
 
     def _set(self, path: str, holder: Any, key: Any, state: Pickled | Unsent, place: Place | None) -> None:
-        fresh = _parts(holder).get(key, _MISSING)
+        is_result = type(holder) is CACHED and key == _RETURNED
+        fresh = holder() if is_result else _parts(holder).get(key, _MISSING)
         if isinstance(state, Unsent):
             if _kind(fresh) != state.kind:
                 raise Unsendable(state.what, variable=path)
+            if type(fresh) is dict and state.parts:
+                for name in [each for each in fresh if type(each) in PLAIN and each not in state.parts]:
+                    del fresh[name]
             for name, part in state.parts.items():
                 self._set(f"{path}.{name}", fresh, name, part, None)
             return
@@ -153,6 +212,29 @@ def _is_copied(value: object) -> bool:
     return type(value).__reduce__ is object.__reduce__ and type(value).__reduce_ex__ is object.__reduce_ex__
 
 
+def _is_plain(value: Any) -> bool:
+    """Whether it is a setting such as a model's name, or a dict of headers."""
+    items = [*value, *value.values()] if type(value) is dict else value if type(value) is list else [value]
+    return all(type(each) in PLAIN for each in items)
+
+
+def _unwrapped(value: Any) -> Any:
+    return value.__func__ if type(value) in (staticmethod, classmethod) else value
+
+
+def _is_the_scripts(value: object) -> bool:
+    """Whether it is a function of the script, which no import makes."""
+    function = _unwrapped(value)
+    return type(function) is FunctionType and function.__globals__ is vars(sys.modules["__main__"])
+
+
+def _is_defined_in(code: Any, key: str, value: Any) -> bool:
+    if not (isinstance(code, type) and issubclass(type(_unwrapped(value)), (type, FunctionType, CACHED))):
+        return False
+    name = getattr(_unwrapped(value), "__qualname__", None)
+    return name == f"{code.__qualname__}.{key}" and not _is_the_scripts(value)
+
+
 def _others(places: Mapping[int, Place], own: Place | None) -> dict[int, Place]:
     return {number: place for number, place in places.items() if place != own}
 
@@ -166,7 +248,11 @@ def _cells(holder: object) -> dict[str, CellType]:
 def _parts(holder: Any) -> dict[Any, object]:
     if type(holder) in (dict, list):
         return dict(enumerate(holder) if type(holder) is list else holder)
+    if type(holder) is ContextVar:
+        return {"value": holder.get()} if holder in copy_context() else {}
     parts = dict(getattr(holder, "__dict__", {}))
+    if type(holder) is FunctionType:
+        parts |= {name: getattr(holder, name) for name in _DEFAULTS}
     for name, cell in _cells(holder).items():
         with suppress(ValueError):  # it is empty
             parts[name] = cell.cell_contents
@@ -178,7 +264,9 @@ def _put(holder: Any, key: Any, value: object) -> None:
         holder[key] = value
     elif cell := _cells(holder).get(key):
         cell.cell_contents = value
-    elif isinstance(holder, type):
+    elif type(holder) is ContextVar:
+        holder.set(value)
+    elif isinstance(holder, type) or key in _DEFAULTS:
         setattr(holder, key, value)
     else:
         vars(holder)[key] = value
