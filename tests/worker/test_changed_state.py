@@ -14,6 +14,9 @@ class Client:
         self._lock, self._key, self._fd = threading.Lock(), str(score), -1
     def ask(self):
         return int(self._key) if self._fd == -1 else 0
+class Logger:
+    def __init__(self): self._sinks = []
+    def add(self, path): self._sinks.append(open(path, "a"))
 """
 MODEL = """
 class Model:
@@ -87,7 +90,7 @@ CHANGES = {
 }
 
 
-def answer_after(gateway, profile, own, change, answer):
+def changed(profile, own, change, answer):
     (installed := profile.with_name("site-packages")).mkdir()
     (installed / "library.py").write_text(LIBRARY)
     main = f"""import sys
@@ -98,7 +101,11 @@ from judge import worker
 worker.handler("h", isolate=True)(lambda task: {answer})
 worker.run()
 """
-    with program(profile, main, judge="", own=own):
+    return program(profile, main, judge="", own=own)
+
+
+def answer_after(gateway, profile, *case):
+    with changed(profile, *case):
         gateway.accept()
         return gateway.ask(1, "x")[1]
 
@@ -114,3 +121,10 @@ def test_a_module_that_a_function_imports_from_a_bare_folder_has_its_values(gate
     own = "def score():\n    from folder import rubric\n    return rubric.scores[0]"
     change = "import folder.rubric\nfolder.rubric.scores[0] = 5"
     assert answer_after(gateway, profile, own, change, "own.score()") == 5
+
+
+def test_a_librarys_logger_that_the_script_gave_a_file_is_refused(profile):
+    own = "import library\nlogger = library.Logger()"
+    with changed(profile, own, "own.logger.add(sys.argv[1] + '.log')", "bool(own.logger)") as process:
+        error = process.communicate(timeout=20)[1]
+    assert "`own.logger`, which holds the open file" in error and "per_process=True" in error

@@ -33,7 +33,9 @@ from msgspec import Struct
 
 Place = tuple[str, str]  # a module, and a name in it
 
+OPEN_FILE = "open file"
 CACHED = type(functools.cache(int))
+_SETTINGS_BYTES = 1 << 18
 _QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 _KINDS: list[tuple[Any, str]] = [
     (_QUEUES, "a queue"),
@@ -53,6 +55,11 @@ class Pickled(NamedTuple):
     data: bytes
     buffers: list[Any]  # of arrays, which all processes share until one writes to them
     references: set[Place]
+
+    @property
+    def is_small(self) -> bool:
+        """As settings are, and models are not."""
+        return len(self.data) + sum(map(len, self.buffers)) <= _SETTINGS_BYTES
 
 
 class Unsendable(Exception):
@@ -185,17 +192,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_cached(self, function: Any) -> tuple[object, ...]:
         made = function.__wrapped__, function.cache_parameters()
-        with suppress(Unsendable):  # such as a client, which each process then makes
-            if self._follows_functions and (held := cached_object(function)):
-                _Pickler(self._places, follows_functions=False).pickled(held)
-                return (
-                    _new_cached,
-                    (*made, filled := list[object]()),
-                    (filled, held),
-                    None,
-                    None,
-                    _fill_cached,
-                )
+        held = cached_object(function) if self._follows_functions else []
+        with suppress(Unsendable):  # each process makes its own client or model
+            if held and _Pickler(self._places, follows_functions=False).pickled(held).is_small:
+                filled: list[object] = []  # only later, since what it holds may use the function
+                return _new_cached, (*made, filled), (filled, held), None, None, _fill_cached
         return _new_cached, made
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
@@ -227,7 +228,9 @@ def _refuse_the_unshareable(value: Any) -> None:
     if issubclass(kind, io.IOBase) and kind not in (io.StringIO, io.BytesIO):
         overwrites = getattr(value, "mode", "") in ("r+", "rb+", "r+b")
         name = getattr(value, "name", None)
-        raise Unsendable(f"the open file {name}" if isinstance(name, str) else "an open file", overwrites)
+        raise Unsendable(
+            f"the {OPEN_FILE} {name}" if isinstance(name, str) else f"an {OPEN_FILE}", overwrites
+        )
     while issubclass(type(value), np.ndarray | memoryview):  # a copy would lose what is written to it
         value = value.obj if isinstance(value, memoryview) else value.base
     if issubclass(type(value), ctypes.Array) and hasattr(value, "_wrapper"):

@@ -29,7 +29,6 @@ _MISSING = object()
 _RETURNED = "()"  # the part of a cached function that is its result
 _DEFAULTS = "__defaults__", "__kwdefaults__"
 _HANDLES = {"fd", "fileno", "handle", "pid"}  # numbers that mean nothing to another process
-_SETTING_BYTES = 1 << 16
 _PLAIN_NEW: object = object.__new__  # of a class whose objects have no state but their attributes
 
 
@@ -80,15 +79,17 @@ class Capture:
         """The state that a class or a function keeps, and that of what its body defines."""
         if isinstance(code, EnumType):
             return None
-        data, inner = {}, {}
+        data = {}
+        inner: dict[str, Pickled | Unsent | None] = {}
         for key, each in _parts(code).items():
             if _is_defined_in(code, key, each):
                 inner[key] = self._of_code(f"{path}.{key}", each)
             elif self._is_data(code, key, each):
                 data[key] = each
-        for each in pickling.cached_object(code):  # any other kind is only a saving
+        for each in pickling.cached_object(code):  # what is large, or of another kind, is only a saving
             if type(each) in (dict, list, set) or module_of(type(each)) in self._own:
-                data[_RETURNED] = each
+                result = self._of(f"{path}()", each, self._reach.places)
+                inner[_RETURNED] = result if isinstance(result, Unsent) or result.is_small else None
         state = self._in_parts(path, code, "code", data)
         state.parts.update({key: each for key, each in inner.items() if each})
         return state if state.parts else None
@@ -129,7 +130,7 @@ class Capture:
             if (is_public or is_text) and key.lstrip("_") not in _HANDLES and not key.startswith("__"):
                 with suppress(Unsendable):
                     state = pickling.dump(value, self._reach.places)
-                    if len(state.data) <= _SETTING_BYTES and not state.buffers:
+                    if state.is_small:
                         found[key] = state
         return found
 
@@ -170,19 +171,26 @@ class Restore:
                     del fresh[name]
             for name, part in state.parts.items():
                 self._set(f"{path}.{name}", fresh, name, part, None)
+            if pickling.OPEN_FILE in state.what and _pickled(fresh, {}):  # so the program gave it that file
+                raise Unsendable(state.what, variable=path)
             return
         for other in state.references:
             self.find(other)
         places = _others(self._places, place)
-        with suppress(Unsendable):
-            if fresh is not _MISSING and pickling.dump(fresh, places) == state:
-                return
+        if fresh is not _MISSING and _pickled(fresh, places) == state:
+            return
         value = pickling.load(state, self.find)
         if id(fresh) in places or id(value) in places or not _refill(fresh, value):
             _put(holder, key, value)
             self._replaced.append(fresh)
             if place and self._places.get(id(fresh)) == place:
                 self._places[id(value)] = self._places.pop(id(fresh))
+
+
+def _pickled(value: object, places: Mapping[int, Place]) -> Pickled | None:
+    with suppress(Unsendable):
+        return pickling.dump(value, places)
+    return None
 
 
 def _refill(fresh: Any, value: Any) -> bool:
