@@ -16,7 +16,6 @@ UNSEEN = {
         "own.grade.register(str, lambda _: 5)",
         "own.grade(task.input)",
     ),
-    "a patched library": ("", "import math\nmath.isqrt = lambda _: 5", "math.isqrt(1)"),
     "a module that only the input names": (
         "score = 1",
         "own.score = 5",

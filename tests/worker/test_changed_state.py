@@ -85,6 +85,12 @@ CHANGES = {
         "own.judge.client = own.library.Client(5)\nown.judge.client._fd = 9",
         "own.judge.client.ask()",
     ),
+    "a patched library": ("", "import math\nmath.isqrt = lambda _: 5", "math.isqrt(1)"),
+    "an event": (
+        "import threading\nready = threading.Event()",
+        "own.ready.set()",
+        "1 + 4 * own.ready.is_set()",
+    ),
     "the limit of csv": ("", "import csv\ncsv.field_size_limit(5)", "csv.field_size_limit()"),
     "NumPy's errors": ("", "import numpy\nnumpy.seterr(all='raise')", "len(numpy.geterr()['divide'])"),
 }

@@ -26,6 +26,16 @@ def is_library(module: str) -> bool:
     return module.partition(".")[0] not in {*sys.stdlib_module_names, "tallyhouse"}
 
 
+def unwrapped(value: Any) -> Any:
+    return value.__func__ if type(value) in (staticmethod, classmethod) else value
+
+
+def is_the_scripts(value: object) -> bool:
+    """Whether it is a function of the script, which no import makes."""
+    function = unwrapped(value)
+    return type(function) is FunctionType and function.__globals__ is vars(sys.modules["__main__"])
+
+
 def own_modules(functions: Sequence[object]) -> dict[str, ModuleType]:
     """Those that are not installed, and the packages of these functions, in the order of their imports."""
     packages = {module_of(each).partition(".")[0] for each in functions}
@@ -77,12 +87,13 @@ class Reach:
     def _attributes(self) -> Iterable[object]:
         for name, module in self.modules.items():
             for key in self.names.intersection(space := vars(module).copy()):
-                if name in self._own or space[key] is sys.modules.get(f"{name}.{key}"):
+                is_submodule = space[key] is sys.modules.get(f"{name}.{key}")
+                if name in self._own or is_submodule or is_the_scripts(space[key]):
                     yield space[key]
         if "__subclasses__" in self.names:
-            self.subclasses |= {
-                id(each): each for base in self._classes for each in type.__subclasses__(base)
-            }
+            for base in self._classes:
+                below: list[type] = type.__subclasses__(base)
+                self.subclasses |= {id(each): each for each in below}
             yield from self.subclasses.values()
 
     def _beyond(self, value: Any) -> Iterable[object]:

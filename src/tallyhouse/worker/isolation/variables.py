@@ -23,11 +23,12 @@ from tallyhouse.worker.isolation.pickling import (
     is_found_by_name,
     module_of,
 )
-from tallyhouse.worker.isolation.reach import PLAIN, Reach, is_library, places_in
+from tallyhouse.worker.isolation.reach import PLAIN, Reach, is_library, is_the_scripts, places_in, unwrapped
 
 _MISSING = object()
 _RETURNED = "()"  # the part of a cached function that is its result
 _DEFAULTS = "__defaults__", "__kwdefaults__"
+_OPEN = dict, list, ContextVar, threading.Event  # whose parts are carried one by one, if need be
 _HANDLES = {"fd", "fileno", "handle", "pid"}  # numbers that mean nothing to another process
 _PLAIN_NEW: object = object.__new__  # of a class whose objects have no state but their attributes
 
@@ -51,14 +52,16 @@ class Capture:
         self._inside: set[int] = set()
 
     def variables(self) -> Variables:
-        """Of a library, only plain settings such as `openai.api_key` are taken."""
+        """Of a library, only plain settings such as `openai.api_key` and the script's patches are taken."""
         found: Variables = {}
-        for name in filter(is_library, self._reach.modules):
-            for key, value in vars(self._reach.modules[name]).copy().items():
+        for name, module in self._reach.modules.items():
+            for key, value in vars(module).copy().items():
                 if name in self._own and not key.startswith("__"):
                     is_wanted = key in self._reach.names or type(value) in PLAIN
+                elif is_the_scripts(value):
+                    is_wanted = key in self._reach.names
                 else:
-                    is_wanted = _is_plain(value) and not key.startswith("_")
+                    is_wanted = is_library(name) and _is_plain(value) and not key.startswith("_")
                 if is_wanted and (state := self._of_variable((name, key), value)):
                     found[name, key] = state
         return found
@@ -68,7 +71,7 @@ class Capture:
         is_code = callable(value) and (issubclass(type(value), type) or hasattr(type(value), "__get__"))
         if is_code and module_of(value) == place[0] and place not in self._rebound:
             is_alias = getattr(value, "__qualname__", place[1]) != place[1] and is_found_by_name(value)
-            if not (is_alias or _is_the_scripts(value)):
+            if not (is_alias or is_the_scripts(value)):
                 return self._of_code(path, value)
         state = self._of(path, value, _others(self._reach.places, place))
         if isinstance(state, Unsent) and place in self._rebound:
@@ -100,11 +103,11 @@ class Capture:
         if key in _DEFAULTS:
             defaults = value.values() if kind is dict else value or ()
             return any(type(each) in (dict, list, set) and each for each in defaults)
-        if _is_the_scripts(value) or key.startswith("__"):
-            return _is_the_scripts(value)
+        if is_the_scripts(value) or key.startswith("__"):
+            return is_the_scripts(value)
         if key not in self._reach.names and key not in _cells(code):
             return _is_plain(value) and not key.startswith("_")
-        if issubclass(type(held := _unwrapped(value)), FunctionType | type):
+        if issubclass(type(held := unwrapped(value)), FunctionType | type):
             return isinstance(code, type) and (is_found_by_name(held) or held.__name__ == "<lambda>")
         return kind is MethodType or not hasattr(kind, "__get__")
 
@@ -112,7 +115,7 @@ class Capture:
         try:
             return pickling.dump(value, places)
         except Unsendable as error:
-            is_open = type(value) in (dict, list, ContextVar) or module_of(type(value)) in self._own
+            is_open = type(value) in _OPEN or module_of(type(value)) in self._own
             parts = _parts(value) if is_open and id(value) not in self._inside else {}
             if error.is_shared and not parts:
                 error.variable = path
@@ -226,21 +229,11 @@ def _is_plain(value: Any) -> bool:
     return all(type(each) in PLAIN for each in items)
 
 
-def _unwrapped(value: Any) -> Any:
-    return value.__func__ if type(value) in (staticmethod, classmethod) else value
-
-
-def _is_the_scripts(value: object) -> bool:
-    """Whether it is a function of the script, which no import makes."""
-    function = _unwrapped(value)
-    return type(function) is FunctionType and function.__globals__ is vars(sys.modules["__main__"])
-
-
 def _is_defined_in(code: Any, key: str, value: Any) -> bool:
-    if not (isinstance(code, type) and issubclass(type(_unwrapped(value)), (type, FunctionType, CACHED))):
+    if not (isinstance(code, type) and issubclass(type(unwrapped(value)), (type, FunctionType, CACHED))):
         return False
-    name = getattr(_unwrapped(value), "__qualname__", None)
-    return name == f"{code.__qualname__}.{key}" and not _is_the_scripts(value)
+    name = getattr(unwrapped(value), "__qualname__", None)
+    return name == f"{code.__qualname__}.{key}" and not is_the_scripts(value)
 
 
 def _others(places: Mapping[int, Place], own: Place | None) -> dict[int, Place]:
