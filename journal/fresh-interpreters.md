@@ -53,7 +53,22 @@ A fresh import has none of what the script or a hook set later. A rubric that a 
 The first build replaced a changed object, so a module that had imported it by name kept the stale one. It also missed a client that a hook had replaced with another.
 Objects are now refilled in place, and a variable that cannot be pickled is refused if any function of its module, or the script, assigns it.
 
-**What it cannot see** is set-up inside an installed library, made by a call, or a change inside one of its objects that cannot be pickled. The manual and the upgrade steps say to move that into a `per_process` hook.
+**A comparison with the fork** then ran 54 small programs on both, most of them written to change something after an import. Only 17 gave the fork's answer, and most of the rest
+gave another with no error. The guess that code keeps no state, and that a handler names all that it uses, was wrong. Now 41 do, 4 are refused at the start, and 1 fails its task.
+`tests/worker/test_changed_state.py` has each kind.
+
+| What was lost | Now |
+| --- | --- |
+| A model on a class, a patched method, an inner class, a mutable default | A class's parts are carried unless its own body defined them. A callable object is data. |
+| The object that a cached `settings()` returned | It is refilled in place, if it is small. Other cached results are worked out again. |
+| A key or address set on a module's client | A library's object gets its small attributes. Private numbers and flags stay, since they may be pointers or say that it is connected. |
+| Lines for a file that the script gave to loguru | An object that holds a file in the worker, and none after its import, is refused. |
+| What `getattr(module, name)`, `globals()` or `__subclasses__()` finds | A module that code passes on is reached whole. Reaching every module was not built: any unrelated queue would refuse the worker. |
+| A subclass in a registry of `__init_subclass__` | cloudpickle makes an empty class at each mention and drops it, but the hook had registered it. Each is now made once. |
+
+**What it cannot see** is most of the other 8: set-up inside a library, made by a call; native state, such as a database in memory; and the seed of `hash`.
+The manual and the upgrade steps say to use a `per_process` hook. An import that appends a header to a file does so in each process.
+A Jupyter kernel works, but what its isolated handlers print goes to the kernel's own output and not to the cell.
 
 ## Logs
 
