@@ -71,7 +71,8 @@ class Shard:
                     await asyncio.sleep(0.002)
         finally:
             for task in tasks:
-                task.cancel()
+                task.cancel()  # all before any wait, in which another could start a write
+            for task in tasks:
                 with contextlib.suppress(asyncio.CancelledError):
                     await task
 
