@@ -59,4 +59,16 @@ One run each, on three nodes that shared three cores of a busy machine:
 | A task of 60 steps, through five drains and a kill | 61 steps ran |
 | 1,000 inputs, a tenth failing once, a budget of 30,000 tokens, and a restart of every node | 30,200 billed and 30,200 counted |
 | A call that hangs, with `task_timeout=2` | Sealed `complete` after 2.0 s |
-| 10,000 tasks that save 4 KiB and spend every 10 s (`tools/time_notes.py`) | 30,126 reported and 30,126 counted |
+
+`tools/time_notes.py` runs 10,000 tasks that each save 4 KiB and spend every 10 s, and times another job's rounds of 10 instant seats on the same shard. Nodes, workers and the driver
+shared those three cores. Spend was exact in both runs: 30,092 and 30,126.
+
+| The other job, in ms, for 10 s each | p50 | p99 |
+| --- | --- | --- |
+| Deadline of 2 s, tasks idle | 37, 36, 38 | 75, 77, 77 |
+| Deadline of 2 s, tasks saving | 52, 52, 53 | 82, 78, 97 |
+| Deadline of an hour, idle, at twice the load | 62, 198, 40 | 201, 218, 76 |
+| Deadline of an hour, saving, likewise | 190, 53, 52 | 213, 198, 100 |
+
+So the saves are not free for others: they add about 15 ms, which is less than one tick. The likely cause, which was not traced, is that they keep the shard busy, so that it logs on its tick.
+The spell at 200 ms spanned both conditions, and is unexplained.

@@ -70,10 +70,10 @@ def main():
         spawn.Process(target=serve_long, args=(profile, options, is_saving, billed), daemon=True).start()
         spawn.Process(target=serve_quick, args=(profile,), daemon=True).start()
         client.wait_for_workers(2 * WORKERS, timeout=60)
-        usual = {"aggregate": th.Sum(), "fanout": WORKERS, "quorum": 1, "deadline": 3600}
+        usual = {"aggregate": th.Sum(), "fanout": WORKERS, "quorum": 1}
         long, quick = (
-            client.job("long", handler="long", **usual),
-            client.job("quick", handler="quick", **usual),
+            client.job("long", handler="long", deadline=3600, **usual),
+            client.job("quick", handler="quick", deadline=2, **usual),
         )
         for number in range(options.tasks // WORKERS):
             long.submit(0, key=number)

@@ -3,11 +3,15 @@
 from random import Random
 
 import pytest
+from msgspec.msgpack import encode
 
 from tallyhouse import limits, values
+from tallyhouse.errors import Invalid
+from tallyhouse.model.notes import checked_amounts
 from tallyhouse.rounds.replicated.entry import decode_entry
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.wire.frames import frame
 from tallyhouse.wire.mesh import round_key
 from tallyhouse.worker.task import TaskNote
 from tests.seats.bench import FAIL, Bench
@@ -176,3 +180,31 @@ def test_a_note_with_a_forged_ticket_or_a_bad_amount_is_refused_and_counts_for_n
     assert stranger.core.notes.refusals == ["this worker was not offered that task"]
     assert "must be a number from 0" in worker.core.notes.refusals[0]
     assert job_of(bench).spent == {} and not worker.core.notes and not stranger.core.notes
+
+
+@pytest.mark.parametrize(
+    "blob",
+    [
+        b"",
+        b"\x82\xa6serial\x01\xa5spent\x81\xa1\xff\x01",
+        b"\x81\xa1x" + b"\x91" * 100_000,
+        bytes(limits.MIB),
+    ],
+    ids=["empty", "not text", "deep", "long"],
+)
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_a_note_that_cannot_be_read_is_dropped_and_its_worker_goes_on(blob, is_forged):
+    bench = Bench(fanout=1)
+    [worker] = bench.hire("a", notes=True)
+    bench.submit(key="k")
+    ticket = bytes(22) if is_forged else worker.tasks[0].ticket
+    worker.send(frame(wire.VALUES, encode([wire.ROW.pack(ticket, wire.NOTE, 0), [blob]])))
+    spend(bench, worker, tokens=1)
+    worker.answer()
+    bench.run(0.5)
+    assert (job_of(bench).spent, [seal.status for seal in bench.seals]) == ({"tokens": 1}, ["complete"])
+
+
+def test_an_amount_too_large_for_a_float_is_refused_like_any_other():
+    with pytest.raises(Invalid, match="must be a number from 0"):
+        checked_amounts("the spend", {"tokens": 10**400})

@@ -8,18 +8,17 @@ from collections import defaultdict, deque
 from contextlib import suppress
 from itertools import islice
 
-from msgspec import DecodeError
 from msgspec.msgpack import Decoder, encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, ProtocolError
 from tallyhouse.gateway.epochs import Epochs
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.roster import Roster
 from tallyhouse.model.notes import checked_amounts
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.frames import frame
+from tallyhouse.wire.frames import decode, frame
 from tallyhouse.wire.mesh import SeatNote, job_of, round_key
 from tallyhouse.wire.worker import NOTED, Note
 
@@ -27,7 +26,7 @@ WINDOW_BYTES = 256 << 10  # that the leader has yet to answer
 WAITING_BYTES = 32 * limits.MIB  # past which more are dropped, for their workers to resend
 NOTE_BYTES = 256  # that each counts as, besides its blob
 
-_decode = Decoder(Note).decode
+_note = Decoder(Note)
 
 Subject = tuple[int, int, int]  # a worker, and its round and seat, or else its job and -1
 Kept = tuple[SeatNote, int, int]  # with its epoch's tag, and its size
@@ -48,7 +47,7 @@ class NoteQueue:
         for key, worker, index, seat in rows[["key", "worker", "word", "seat"]].tolist():
             try:
                 note = _decode(blobs[index])
-            except DecodeError:
+            except ProtocolError:
                 continue  # it has no serial to answer
             try:
                 _check(note)
@@ -123,7 +122,7 @@ def refuse_notes(roster: Roster, outbox: Outbox, rows: Column, blobs: list[bytes
     """Rows whose tickets are not their workers'."""
     refused = []
     for worker, index in rows[["worker", "word"]].tolist():
-        with suppress(DecodeError):
+        with suppress(ProtocolError):
             refused.append((worker, _decode(blobs[index]).serial, "this worker was not offered that task"))
     _tell(roster, outbox, refused, now)
 
@@ -136,6 +135,12 @@ def _tell(roster: Roster, outbox: Outbox, answers: list[tuple[int, int, str]], n
             by_connection[connection].append((serial, refusal))
     if by_connection:
         outbox.send({each: frame(NOTED, encode(told)) for each, told in by_connection.items()}, now)
+
+
+def _decode(blob: bytes) -> Note:
+    if len(blob) > 2 * limits.STATE_BYTES:
+        raise ProtocolError("a note is too long to read")
+    return decode(_note, blob)
 
 
 def _check(note: Note) -> None:

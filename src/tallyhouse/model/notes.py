@@ -47,8 +47,8 @@ def checked_amounts(what: str, amounts: object) -> Amounts:
     for name, amount in amounts.items():
         if not isinstance(name, str) or not 0 < len(name) <= limits.AMOUNT_CHARS or not name.isprintable():
             raise Invalid(f"a name in {what} must be 1 to {limits.AMOUNT_CHARS} characters, not {name!r:.80}")
-        if isinstance(amount, bool) or not isinstance(amount, Real) or not 0 <= float(amount) < 1e100:
-            raise Invalid(f"{name!r} in {what} must be a number from 0, not {amount!r:.80}")
+        if isinstance(amount, bool) or not isinstance(amount, Real) or amount < 0 or not amount < 1e100:
+            raise Invalid(f"{name!r} in {what} must be a number from 0 to 1e100, not {amount!r:.80}")
         checked[name] = _stored(int(amount) if isinstance(amount, Integral) else float(amount))
     return checked
 
