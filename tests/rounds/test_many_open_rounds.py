@@ -3,7 +3,8 @@
 import sys
 
 from tallyhouse import values
-from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.rounds.leading.open_rounds import ENTRY_TOUCHES
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, decode_entry
 from tallyhouse.wire.calls import ChangeJob, Submit
 from tests.rounds.bench import Bench
 
@@ -44,6 +45,15 @@ STEPS = {
     "the start of a snapshot": lambda bench: bench.shard.snapshot(),
     "a new leader": lambda bench: bench.shard.lead(2, bench.now),
 }
+
+
+def test_a_cancel_of_them_all_is_acted_on_a_part_at_a_time():
+    bench = with_open_rounds(1000)
+    before = len(bench.entries)
+    bench.change(cancel=True, running=True)
+    bench.run(0.5)
+    assert len(bench.seals) == 1000
+    assert max(len(decode_entry(entry).seals) for entry in bench.entries[before:]) == ENTRY_TOUCHES
 
 
 def test_a_step_is_no_longer_with_ten_times_the_open_rounds():

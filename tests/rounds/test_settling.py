@@ -116,7 +116,7 @@ def test_a_cancel_closes_open_rounds_with_what_they_hold(late):
 
 def test_a_cancel_outlives_its_leader_and_spares_later_rounds():
     bench, job = with_rounds(3)
-    bench.shard.leader.rounds.touch = id  # it never acts on the cancel
+    bench.shard.leader.rounds.touch_in_turn = id  # it never acts on the cancel
     bench.change(cancel=True, running=True, until=2)
     assert not bench.seals
     bench.elect(2)

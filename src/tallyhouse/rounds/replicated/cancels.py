@@ -8,10 +8,12 @@ from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, Submit
+from tallyhouse.wire.mesh import round_key
 
 if TYPE_CHECKING:
     from tallyhouse.rounds.replicated.jobs import Jobs
 
+PASS_TIMES = 16  # as long that it takes to find a job's next open round as to pass over any
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
 
 
@@ -34,9 +36,19 @@ def disowned(asked: Queued, owner: bytes) -> Queued:
     return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
+def open_rounds_of(jobs: "Jobs", job: Job, until: int | None = None) -> list[Round]:
+    """If they are many of the shard's, one pass over all is the quicker."""
+    if job.open_count * PASS_TIMES < len(jobs.open):
+        return list(jobs.open_rounds(job, until))
+    low = round_key(job.id, 0)
+    high = low + min(job.opened, job.opened if until is None else until)
+    return [round_ for key, round_ in dict.items(jobs.open) if low < key <= high]
+
+
 def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob) -> None:
     keys = None if isinstance(call.cancel, bool) else set(call.cancel)
-    chosen = [each for each in jobs.open_rounds(job, call.until) if keys is None or each.asked.key in keys]
+    chosen = open_rounds_of(jobs, job, call.until)
+    chosen = chosen if keys is None else [each for each in chosen if each.asked.key in keys]
     if call.owner:
         shared = [each for each in chosen if each.asked.owners != (call.owner,)]
         chosen = [each for each in chosen if each.asked.owners == (call.owner,)]

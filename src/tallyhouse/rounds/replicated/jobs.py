@@ -21,7 +21,14 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.model.teams import listed_name
 from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.cancels import disowned, owners_with, shared_with, stop, stop_chosen
+from tallyhouse.rounds.replicated.cancels import (
+    disowned,
+    open_rounds_of,
+    owners_with,
+    shared_with,
+    stop,
+    stop_chosen,
+)
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
 from tallyhouse.rounds.replicated.originals import Originals
@@ -253,7 +260,7 @@ class Jobs(dict[int, Job]):
         if call.cancel and call.running:
             stop_chosen(self, job, call)
         if call.state == "deleted" and self.format > 4:
-            stop(self, list(self.open_rounds(job)), Code.JOB_CLOSED)
+            stop(self, open_rounds_of(self, job), Code.JOB_CLOSED)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:
             self._drop_inputs(job, rounds, job.to_reopen)
             job.state = "running"
@@ -296,7 +303,7 @@ class Jobs(dict[int, Job]):
             self._hold(job, -len(queued.input), cost)
             job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
             if not label:
-                freed.add(queued.label)
+                self._free_label(job, queued, job.opened + 1 + place, freed)
                 if self.format > 3:
                     self._remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
         self._relabel(job, freed, rounds)
@@ -307,6 +314,13 @@ class Jobs(dict[int, Job]):
         if job.labels.get(label_of(call), (0, b""))[0] > latest or retired > checked:
             raise _look_again()
         check_fresh(job, call)
+
+    def _free_label(self, job: Job, queued: Queued, number: int, freed: set[bytes]) -> None:
+        """`freed` takes it only if it may have another round, which takes long to find."""
+        if queued.earlier or self.format < 5:
+            freed.add(queued.label)
+        elif job.labels.get(queued.label, (0, b""))[0] == number:
+            del job.labels[queued.label]
 
     def _relabel(self, job: Job, freed: set[bytes], rounds: Mapping[int, Round]) -> None:
         """For labels that have lost a round. History answers for those that have no other in memory."""
@@ -344,11 +358,15 @@ class Jobs(dict[int, Job]):
         self._set_standing(job, None)
         job.queue, dropped = job.queue[:spared], job.queue[spared:]
         job.had_opened = min(job.had_opened, job.opened + spared)
-        for queued in dropped:
-            self._hold(job, -len(queued.input), -self.held.cost_of_asked(queued))
-            job.labels.pop(queued.label, None)  # a restored standing input has none
+        size, cost = sum([len(each.input) for each in dropped]), sum(map(self.held.cost_of_asked, dropped))
+        self._hold(job, -size, -cost)
+        freed: set[bytes] = set()
+        for number, queued in enumerate(dropped, job.opened + spared + 1):
+            self._free_label(job, queued, number, freed)
+        for label in freed:
+            job.labels.pop(label, None)  # a restored standing input has none
         if self.format > 3:
-            self._relabel(job, {queued.label for queued in dropped}, rounds)
+            self._relabel(job, freed, rounds)
 
     def _set_standing(self, job: Job, data: bytes | None) -> None:
         self._hold(
