@@ -38,15 +38,30 @@ counts as plain only if it equals one built from the plain fields, so a field th
 
 These were not measured one at a time: each row gives the part of the profile that it changed.
 
+## On real clusters
+
+These are single runs of `tools/slow_judges.py` and of `map` with instant workers, on three nodes on one 32-core machine. Some shared it with another run. The earlier figures are from other days.
+
+| Load | Rounds a second | Also |
+| --- | --- | --- |
+| 13,333 open, read as they finish | 645 of 645, from about 80 | No election. From last result to reader, 0.03 s at the median and 0.08 s at p99. |
+| 100,000 open | **About 2,500 of 5,000** | 4 and 9 elections in two runs with no fault, and answers 23 s late in the second |
+| 60,000 open, with the leader killed | 2,791 of 3,000 | Only that election. Other jobs' slowest round took 0.8 s, and **9 of their starts were skipped**. |
+| Instant rounds | 3,700 alone and 2,900 on the shared machine, from 1,900 | **The aim was 10,000.** |
+
+`many-slow-rounds.toml` **still fails**, on a host that was short of CPU. It used 6.1 cores of 4 allowed, from 8.3, and skipped 0.5% of starts, from 5 to 10%. It also missed its bounds on
+overdue seals, failover and unknown seats. Inputs of 16 KiB were not measured.
+
 ## What went wrong on the way
 
 - **The pure cores flattered it.** Real leaders spend 220 to 280 µs a round. History takes about 45, intake and links about 35, and the rest is the same code on a cold cache.
-- **A snapshot at full speed halved the loop's,** since both need the interpreter. Elections began at 128 MiB of log, with 169,000 rounds open. Its thread now rests between pieces.
+- **A snapshot at full speed halved the loop's,** since both need the interpreter. Elections began near 128 MiB of log, so I blamed it, and its thread now rests between pieces. That did not end them: see the second row below.
 - **Looks at waiting seats had a second job.** They made the leader measure a gateway's lag every 20 ms, and not every 40. Without them a lagging gateway was trusted sooner, in 4 seeds of 8. The leader now keeps that pace while any seat is untried.
 - **Raising a limit changes what an old log means,** since replicas refuse commands as they apply them. Each raised limit keeps its old value for entries of format 4.
 
 ## What is left
 
 - 10,000 rounds a second needs the trial's other half: one sheet, one record and one order to a gateway for each bundle. A round still costs three rows of history and its own messages.
+- A leader that is offered more than it can seal falls further behind. One suspect is `FullRounds.seal`, which goes through its whole backlog for each entry: 35 ms at 70,000.
 - A queue is in memory, and holds 30,000 inputs, since cancelling or deleting goes through it in one step.
 - A gateway still keeps an object for each open round, and describes them all to a new leader.

@@ -53,8 +53,11 @@ def test_a_flood_of_submits_is_told_overloaded_and_another_job_goes_on(shared, c
     async def flood():
         async with th.aio.connect(shared.profile()) as client:
             job = await client.job(flooded.name)
-            inputs = range(limits.QUEUED_INPUTS + 6000)
-            return await asyncio.gather(*map(job.submit, inputs), return_exceptions=True)
+            inputs, outcomes = range(limits.QUEUED_INPUTS + 6000), []
+            for start in inputs[::12_000]:  # under what a node holds, or resent ones may time out
+                wave = map(job.submit, inputs[start : start + 12_000])
+                outcomes += await asyncio.gather(*wave, return_exceptions=True)
+            return outcomes
 
     with ThreadPoolExecutor(1) as pool:
         outcomes = pool.submit(asyncio.run, flood())

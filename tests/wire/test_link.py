@@ -4,7 +4,9 @@ import socket
 
 import pytest
 
-from tallyhouse.errors import Unavailable
+from tallyhouse.errors import Overloaded, Unavailable
+from tallyhouse.wire.api import Forward
+from tallyhouse.wire.calls import ReadClock
 from tallyhouse.wire.link import NUDGE_S, Greeting, Handler, Link, dial, listen
 
 
@@ -28,6 +30,20 @@ def test_the_calls_of_one_turn_share_a_write_and_so_do_their_replies():
             link.send(0)
             assert len(writes) == 2  # a notice does not wait
             link.close()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("resent", "error"), [(False, Overloaded), (True, Unavailable)])
+def test_a_full_link_never_tells_a_resent_call_that_it_changed_nothing(monkeypatch, resent, error):
+    monkeypatch.setattr("tallyhouse.wire.link.CALLS", 0)
+    monkeypatch.setattr(Echo, "calls", Forward)
+
+    async def run():
+        with contextlib.closing(await listen(("127.0.0.1", 0), None, Echo())) as server:
+            link = await dial(server.sockets[0].getsockname(), None, Greeting(token=""), Handler())
+            with contextlib.closing(link), pytest.raises(error, match="calls at once"):
+                await link.call(Forward(shard=0, call=ReadClock(), resent=resent), int)
 
     asyncio.run(run())
 

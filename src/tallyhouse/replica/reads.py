@@ -127,6 +127,11 @@ class Reads:
             _check_settled(job, number)
         keys = [records.detail_key(job.id, number) for number in call.rounds]
         bodies = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+        numbers = call.rounds[: len(bodies)]
+        if len(self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock())) < len(numbers):
+            keys = [records.seal_key(job.id, number) for number in numbers]
+            seals = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+            bodies = [seal and body for seal, body in zip(seals, bodies, strict=False)]  # they may outlive it
         details, workers = list[Detail | None](), list[list[int]]()
         for body in bodies:
             details.append(detail := None if body is None else records.detail_decoder.decode(body))

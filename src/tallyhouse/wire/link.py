@@ -262,12 +262,13 @@ class Link(asyncio.Protocol):
 
     async def _answer(self, serial: int, raw: Raw) -> None:
         try:
-            if len(self._answering) > CALLS:
-                raise Overloaded(f"over {CALLS:,} calls at once on one connection")
             try:
                 call = decoder(self.handler.calls).decode(raw)
             except (msgspec.DecodeError, ValueError, RecursionError) as error:
                 raise Invalid(str(error)) from None
+            if len(self._answering) > CALLS:
+                kind = Unavailable if getattr(call, "resent", False) else Overloaded  # it may have been taken
+                raise kind(f"over {CALLS:,} calls at once on one connection")
             self._write(REPLY, (serial, await self.handler.answer(self, call)))
         except TallyhouseError as error:
             self._write(FAIL, (serial, type(error).__name__, str(error)))
