@@ -291,7 +291,7 @@ class Jobs(dict[int, Job]):
         keys = None if isinstance(call.cancel, bool) else set(call.cancel)
         count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
         job.was_cancelled |= self.format > 3 and job.awaits_workers and keys is None and not call.owner
-        freed, spared = set(), 0 if call.running else job.to_reopen
+        freed, spared = set[bytes](), 0 if call.running else job.to_reopen
         for place, queued in enumerate(job.queue[:count]):
             if place < spared or queued.is_withdrawn or (keys is not None and queued.key not in keys):
                 continue
