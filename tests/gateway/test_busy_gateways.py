@@ -130,6 +130,13 @@ def test_a_ticking_gateway_rests_until_the_tick_unless_a_task_is_due(bench):
     assert bench.gateway.rest_until(bench.now) is None
 
 
+def test_a_new_leader_does_not_wait_for_the_last_ones_tick(bench):
+    ask(bench, 1, 15, 30)
+    bench.update(tick=bench.now + TICK_S)
+    bench.fail_over(1)
+    assert bench.gateway.rest_until(bench.now) is None
+
+
 def test_an_ample_supply_is_counted_seldom_but_at_once_for_a_worker_that_returns(monkeypatch):
     monkeypatch.setattr(supply, "AMPLE_WORKERS", 2)
     monkeypatch.setattr(supply, "AMPLE_REST_S", 5.0)

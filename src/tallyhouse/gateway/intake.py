@@ -40,7 +40,7 @@ SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see
 STEP_JOINS = 800  # and leaves, through relays; passed by at most one link's
 JOINS_PER_S = 16_000  # since the last step, if that is more, so that long steps still get through a crowd
 LONGEST_STEP_S = 0.15
-CROWD_JOINS = 32  # at once on a link. Fewer are never put off, since its other workers' results would wait.
+CROWD_JOINS = 24  # at once on a link. Fewer are never put off, since its other workers' results would wait.
 
 _CROWDED = "the gateway holds too many results that await outcomes"
 _values = Decoder(tuple[bytes, list[bytes]]).decode
