@@ -78,6 +78,12 @@ It cannot help at a failover. Relays switch over standby links that are already 
 - From the trial: a tick of 36 ms saves 14 to 20% and adds 10 ms or more to every answer. mypyc gained 6% and crashed gateways. Leader and gateway in one process gained 0 to 6%.
   One table of all holds was not built: once rounds were described a quarter as often, descriptions were 7% of a gateway.
 
+## Figures
+
+[Performance](../docs/performance.md#figures) has three audited runs beside 0.3.0. They include the same release's cheaper log, relays and small rounds.
+Only the last pair both had a quiet host: p99 was 1,026 ms against 1,050, on 4.7 cores against 6.7. Gateways took 1.9 against 3.5, and replicas 2.6 against 3.0.
+So the CPU is 0.7 of what it was, where the aim was 0.4, and p99 is 86 ms above the model's 940. The slowest rounds are still those of the two seconds after the kill.
+
 ## What is left
 
 - The nodes' CPU is now mostly the replicas': the event loop, the log's threads, and 0.5 ms for each seal.
