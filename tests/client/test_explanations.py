@@ -39,7 +39,9 @@ def test_an_input_that_kills_its_workers_is_named_with_their_version(shared, cli
         for _ in range(4):
             fleet.enter_context(script(shared.profile("worker"), body))
         client.wait_for_workers(4, handler="fragile", timeout=60)
-        job = client.job("fragile", handler="fragile", aggregate=th.Sum(), fanout=1, deadline=5)
+        job = client.job(
+            "fragile", handler="fragile", aggregate=th.Sum(), fanout=1, deadline=5, patience=0.75
+        )
         told = job.submit("poison", key="essay-13").result(30).explain()
         assert "input" not in str(job.submit("fine").result(30).explain())
     assert told.causes[0].startswith("The workers that took this input (key 'essay-13') kept dying")
