@@ -9,7 +9,7 @@ from tallyhouse.model.explain import explain
 from tallyhouse.model.export import export, verify
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import digest_of
-from tallyhouse.rounds.replicated.jobs import changed_spec
+from tallyhouse.rounds.replicated.specs import changed_spec
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import FAIL, Bench, counts
 

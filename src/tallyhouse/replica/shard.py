@@ -40,8 +40,9 @@ from tallyhouse.replica.unshelving import Unshelver
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
-from tallyhouse.rounds.replicated.jobs import NO_SUCH_JOB, changed_spec, is_repeat
+from tallyhouse.rounds.replicated.jobs import NO_SUCH_JOB, is_repeat
 from tallyhouse.rounds.replicated.machine import Answer
+from tallyhouse.rounds.replicated.specs import changed_spec
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.record import owner_of

@@ -1,4 +1,4 @@
-"""Promise 4: what became of each seat of a round. This is the only place where a seat gets its label.
+"""Promise 4: what became of each seat of a round. roll_call.py may then put a seat back in the base.
 
 No label is ever stored. Each is derived, whenever it is needed, from the evidence as it then stands. The
 evidence is made of unions of what gateways last said, so neither the order of their reports nor a repeat of

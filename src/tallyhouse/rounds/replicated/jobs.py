@@ -8,7 +8,6 @@ from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Mapping
 from itertools import chain
 
-import msgspec
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
@@ -33,6 +32,7 @@ from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, 
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
+from tallyhouse.rounds.replicated.specs import changed_spec, check_input
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
@@ -238,7 +238,7 @@ class Jobs(dict[int, Job]):
         standing = job.input if call.input is None else call.input
         self._check_spec(spec, standing)
         if self.format > 1 and spec.fanout > job.spec.fanout and job.queue:
-            _check_input(spec, max((queued.input for queued in job.queue), key=len), "a queued input")
+            check_input(spec, max((queued.input for queued in job.queue), key=len), "a queued input")
         start_in = call.start_in if call.start_at is None else call.start_at - clock
         start = None if start_in is None else clock + _delay(start_in)
         had_input = job.has_input
@@ -398,7 +398,7 @@ class Jobs(dict[int, Job]):
         if call.meta:
             checked_meta(call.meta)
         limits.check_size("the request id", len(call.request), 64)
-        _check_input(job.spec, call.input)
+        check_input(job.spec, call.input)
 
     def _check_queue(self, job: Job) -> None:
         unretired = self.unretired[job.id]
@@ -417,34 +417,7 @@ class Jobs(dict[int, Job]):
         if standing is not None:
             if spec.every is None:
                 raise Invalid("a standing input needs `every`; submit inputs one by one instead")
-            _check_input(spec, standing)
-
-
-def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
-    if not call.spec:
-        return spec
-    if fixed := {"aggregate", "handler", "team"} & call.spec.keys():
-        raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
-    follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
-    try:
-        changed = msgspec.convert(msgspec.to_builtins(spec.bare) | follows_panel | call.spec, JobSpec)
-    except msgspec.ValidationError as error:
-        raise Invalid(str(error)) from None
-    if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
-        raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
-    return replace(changed, aggregate=spec.aggregate)
-
-
-def fitted(spec: JobSpec, data: bytes) -> JobSpec:
-    """With no more seats than the input allows. A restore asks open rounds again, after any update."""
-    most = limits.FANNED_INPUT_BYTES // max(len(data), 1)
-    if spec.fanout <= most:
-        return spec
-    if not spec.panel:
-        return replace(spec, fanout=most)
-    spare = most - len(spec.panel)
-    panel = {tag: 1 + seats * spare // spec.fanout for tag, seats in spec.panel.items()}
-    return replace(spec, fanout=sum(panel.values()), panel=panel)
+            check_input(spec, standing)
 
 
 def is_repeat(job: Job, call: ChangeJob) -> bool:
@@ -491,12 +464,6 @@ def _wake(job: Job, clock: float, had_input: bool) -> None:
     if job.spec.every and job.next_start < clock and not (job.runs and had_input):
         job.next_start = clock + (job.next_start - clock) % job.spec.every
         job.has_chosen_start = False
-
-
-def _check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
-    if len(data) > limits.INPUT_BYTES or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
-        limits.check_size(what, len(data), limits.INPUT_BYTES)
-        limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
 
 
 def _delay(start_in: float) -> float:

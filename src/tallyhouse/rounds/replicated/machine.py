@@ -29,10 +29,11 @@ from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
 from tallyhouse.rounds.replicated.inputs import SHELF_S
-from tallyhouse.rounds.replicated.jobs import Jobs, fitted
+from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.settling import Settling
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of, is_filled, new_sheet, rules_of
+from tallyhouse.rounds.replicated.specs import fitted
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
 from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob

@@ -1,0 +1,42 @@
+"""A job's definition as a change leaves it, and how large an input it allows."""
+
+import msgspec
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.errors import Invalid
+from tallyhouse.model.job import JobSpec
+from tallyhouse.wire.calls import ChangeJob
+
+
+def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
+    if not call.spec:
+        return spec
+    if fixed := {"aggregate", "handler", "team"} & call.spec.keys():
+        raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
+    follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
+    try:
+        changed = msgspec.convert(msgspec.to_builtins(spec.bare) | follows_panel | call.spec, JobSpec)
+    except msgspec.ValidationError as error:
+        raise Invalid(str(error)) from None
+    if changed.need.panel != spec.need.panel:  # its keys' grades would pass for those of the new judges
+        raise Invalid("a panel's seats can be changed, but not which tags it has; create another job")
+    return replace(changed, aggregate=spec.aggregate)
+
+
+def fitted(spec: JobSpec, data: bytes) -> JobSpec:
+    """With no more seats than the input allows. A restore asks open rounds again, after any update."""
+    most = limits.FANNED_INPUT_BYTES // max(len(data), 1)
+    if spec.fanout <= most:
+        return spec
+    if not spec.panel:
+        return replace(spec, fanout=most)
+    spare = most - len(spec.panel)
+    panel = {tag: 1 + seats * spare // spec.fanout for tag, seats in spec.panel.items()}
+    return replace(spec, fanout=sum(panel.values()), panel=panel)
+
+
+def check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
+    if len(data) > limits.INPUT_BYTES or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
+        limits.check_size(what, len(data), limits.INPUT_BYTES)
+        limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
