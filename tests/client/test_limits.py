@@ -54,8 +54,8 @@ def test_a_flood_of_submits_is_told_overloaded_and_another_job_goes_on(shared, c
         async with th.aio.connect(shared.profile()) as client:
             job = await client.job(flooded.name)
             inputs, outcomes = range(limits.QUEUED_INPUTS + 6000), []
-            for start in inputs[::12_000]:  # under what a node holds, or resent ones may time out
-                wave = map(job.submit, inputs[start : start + 12_000])
+            for start in inputs[::16_000]:  # each is over what a node holds at once
+                wave = map(job.submit, inputs[start : start + 16_000])
                 outcomes += await asyncio.gather(*wave, return_exceptions=True)
             return outcomes
 
