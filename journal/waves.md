@@ -15,6 +15,9 @@ Only the last was built. It takes one more entry for each wave.
 A wave ends when no seat is awaited, and not at its quorum, or the quickest judges would decide. The rule is tested on the result that would be sealed, so `Lead` and `StdErr` share one path and need no counter of their own.
 That combines the values again at each wave, within the leader's allowance for values.
 
+At first a wave tried seats again by the usual rule: only the failures past what its quorum can spare, lowest seats first. But whether a seat is needed depends on the results so far.
+With `quorum=0.5` and three of four seats failing once, 15 like rounds on a real cluster gave one winner 6 times and the other 9 times. A wave now spares no seat, at the price of those further calls.
+
 Admission, `rate` and `map` still count the whole fan-out, which errs on the side of starting too little.
 
 On 50 made-up votes of 32 seats, with judges right 97% of the time on 45 of them and 65% on the rest, `wave=4, until=Lead(4)` paid for 272 of 1,600 calls and got all 50 right (`tests/seats/test_waves.py`).

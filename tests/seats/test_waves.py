@@ -8,7 +8,7 @@ import tallyhouse as th
 from tallyhouse.client.definition import make_spec
 from tallyhouse.model.outcome import Code
 from tallyhouse.worker import results
-from tests.seats.bench import ABSTAIN, Bench
+from tests.seats.bench import ABSTAIN, FAIL, Bench
 
 
 def play(bench, answer_of, rng, faults=False):
@@ -21,7 +21,8 @@ def play(bench, answer_of, rng, faults=False):
         if running:
             worker, task = rng.choice(running)
             value = answer_of(task.seat)
-            worker.core.finish(task, value if value is ABSTAIN else results.of_value(value), bench.now)
+            result = value if value in (ABSTAIN, FAIL) else results.of_value(value)
+            worker.core.finish(task, result, bench.now)
         bench.run(rng.choice([0.005, 0.01, 0.015, 0.1]))
         if faults and rng.random() < 0.3:
             bench.elect()
@@ -57,6 +58,15 @@ def test_a_vote_stops_at_the_first_wave_with_its_lead(votes, paid, cause, seed, 
         paid // 2,
     )
     assert bench.shards[1].machine.seats_held == paid
+
+
+@pytest.mark.parametrize("quorum", [0.5, 0.7])
+@pytest.mark.parametrize("seed", range(6))
+def test_every_failed_seat_of_a_wave_is_tried_again_whenever_it_failed(seed, quorum):
+    answers = [["n"], *([FAIL, "y"] for _ in range(3)), *(["n"] for _ in range(8))]
+    bench = waves_of(th.Vote(), th.Lead(2), quorum=quorum)
+    play(bench, lambda seat: answers[seat].pop(0), Random(seed))
+    assert [th.Vote().read(seal.result, {}).counts for seal in bench.seals] == [{"y": 3, "n": 1}]
 
 
 def test_a_new_leader_offers_a_wave_that_was_only_logged_even_with_one_attempt():

@@ -25,7 +25,7 @@ from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
 from tallyhouse.worker.launcher import Ends, Main
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
-from tallyhouse.worker.results import Result, of_retry, of_text, of_value
+from tallyhouse.worker.results import RETRY, Result, of_retry, of_text, of_value
 from tallyhouse.worker.task import Task, TaskNote
 
 DRAIN_VARIABLE = "TALLYHOUSE_DRAIN_FD"
@@ -142,8 +142,10 @@ class Lines:
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
         self._answered_id = self._task_id
-        if isinstance(reply.get("spend"), dict):
-            self._note({"spend": reply["spend"]}, task_id, line)
+        spend = reply.get("spend") if isinstance(reply.get("spend"), dict) else None
+        save = reply.get("save") if result[0] in (RETRY, ERROR) else None  # or else no attempt follows
+        if spend is not None or save is not None:
+            self._note({"spend": spend, "save": save}, task_id, line)
         return result
 
     def _note(self, said: dict[str, object], task_id: object, line: bytes) -> None:
