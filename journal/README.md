@@ -117,6 +117,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [The drill's audit](drill-audit.md) | A living worker's seat must be owed, except as the promises allow. | Yes |
 | [One record](one-record.md) | Tests on real processes share one checker. Three checkers remain, against an aim of two. | Yes |
 | [An independent check](independent-check.md) | A checker written from the promises alone, with real workers in processes. | Yes |
+| [CI's steps side by side](quick-ci.md) | Two stages, with cores of its own for each step. | Yes |
 
 ## Records of runs and reviews
 

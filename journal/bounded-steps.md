@@ -53,7 +53,7 @@ Cores are the three nodes', from the meter's charge to the functions concerned. 
 
 ## One gateway or two
 
-Both are in the history: "Bound a gateway's step, and start a node with one gateway", and then "Start a node with two gateways". One run each, under the meter:
+Both are in the history: one gateway at 0ec4b29, and then two at bc7a35a. One run each, under the meter:
 
 | Gateways a node | Their cores | p50, ms | p99, ms |
 | --- | --- | --- | --- |

@@ -284,6 +284,25 @@ def test_a_groups_error_is_the_headline_and_can_be_copied_while_rounds_go_on(sha
     job.delete()
 
 
+def test_rounds_that_settle_behind_an_open_one_count_and_spend_is_shown(shared, crew, tab):
+    def answer(task, _):
+        task.spend(tokens=600)
+        if task.input:
+            raise ValueError("unreadable")
+        return asyncio.sleep(60)
+
+    crew.hire(answer, count=1)
+    job = crew.job(th.Sum(), fanout=1, attempts=1, deadline=60)
+    for number in range(3):
+        job.submit(number, key=str(number))
+    sign_in(tab, Api(shared, "reader"))
+    until(lambda: tab.text("#jobs"))
+    tab.type("#filter", crew.handler)
+    shown = "2 settled behind round 1 spent 1,800 tokens 2 100%"
+    until(lambda: shown in " ".join(tab.text("#jobs tbody tr").split()))
+    job.delete()
+
+
 NODES = """import("./panels.js").then(({ showNodes, showWorkers }) => {
     const node = { name: "a", state: "recovering", workers: 1, jobs_led: 0, replicas: [], alarms: [] };
     showNodes({ nodes: [{ ...node, waiting: ["some advice ".repeat(80)] }], leaders: [] });

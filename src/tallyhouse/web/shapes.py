@@ -9,6 +9,7 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.limits import NAME_CHARS, TAGS, WAIT_S
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.notes import Amounts
 from tallyhouse.model.seal import ClosedBy, Status, TagSeats
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import AskAgain, CancelledKeys
@@ -214,7 +215,7 @@ class Answers(Page):
 class JobBrief(Struct):
     """`recent` has the status and seconds of the last few rounds, oldest first.
 
-    `recent_deadlines` are those of its last rounds. `withdrawn` counts the sealed rounds that never ran.
+    `recent_deadlines` are those of its last rounds. `withdrawn` counts the settled rounds that never ran.
     `is_at_rate` is true if `blocked` gives only the job's own rate.
     """
 
@@ -231,6 +232,8 @@ class JobBrief(Struct):
     recent_deadlines: list[float]
     skipped: int
     is_at_rate: bool
+    settled: int
+    spent: Amounts
 
 
 class Overview(Struct):

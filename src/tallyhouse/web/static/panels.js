@@ -16,7 +16,7 @@ const pill = (text, kind = text) => el("span", `pill ${kind}`, text);
 const note = (text) => el("p", "dim", text);
 const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.length - ROWS)} more${what}`)] : []);
 const zoneName = (zone) => el("span", "name", zone || "(none)");
-const roundsRun = (job) => job.sealed - job.withdrawn; // a withdrawn input's round is sealed without running
+const roundsRun = (job) => job.settled - job.withdrawn; // a withdrawn input's round settles without running
 const isBlocked = (job) => job.state === "running" && job.blocked !== "" && !job.is_at_rate;
 const shareOf = (job, status) => job[status] / (roundsRun(job) || 1);
 
@@ -94,6 +94,7 @@ export function showJobs(ranked, picked, filter) {
     const held = isBlocked(job) ? pill("blocked", "short") : el("span", "dim", job.state);
     const state = job.blocked ? el("span", "", held, el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
     state.title = job.blocked;
+    state.append(...progressOf(job).map((text) => el("span", "dim why", text)));
     const elapsed = job.recent.at(-1)?.[1];
     const deadline = job.recent.length ? job.recent_deadlines.at(-1) : job.deadline; // an earlier release kept none
     return [
@@ -108,6 +109,15 @@ export function showJobs(ranked, picked, filter) {
   fill($("jobs"), ranked.length ? table(headings, rows) : note(filter ? "No job matches the filter." : "No jobs."), ...more(ranked, "; filter to find one"));
   const isFocused = ({ dataset }) => dataset.job === focused.job && dataset.round === focused.round;
   [...$("jobs").querySelectorAll("button")].find(isFocused)?.focus({ preventScroll: true });
+}
+
+/** What its counts leave out. */
+function progressOf({ sealed, settled, spent }) {
+  const amounts = Object.entries(spent).map(([name, amount]) => `${amount.toLocaleString("en")} ${name}`);
+  return [
+    settled > sealed && `${count(settled - sealed)} settled behind round ${sealed + 1}`,
+    amounts.length && `spent ${amounts.join(", ")}`,
+  ].filter(Boolean);
 }
 
 function lastShort(job) {
