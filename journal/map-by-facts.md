@@ -88,6 +88,21 @@ These are the best of five, in processor time. Whole runs also gain from four ch
 - Up to eight calls of large inputs go at once.
 - An export reads 256 contributor lists a call.
 
+Whole runs of 5c343fb and 7b04757, three each, alternately. Each load had six cores of a 32-core AMD EPYC, beside four others on the same disk.
+The later commit also has [quiet rounds](quiet-rounds.md), which give most of the gain in small rounds. Rates are by Python, HTTP and the command line.
+
+| Median (range) | Before | After | Aim |
+| --- | --- | --- | --- |
+| Resuming 25,000 keys, s | 16.1 (14.4 to 17.0) | 2.3 (2.2 to 2.3) | A quarter: met |
+| Exporting them, s | 18.0 (17.9 to 19.8) | 2.5 (2.4 to 2.8) | A quarter: met, before details were checked against their seals' expiry |
+| A million lines: first seal, s; MiB | 13.0 (11.7 to 16.0); 875 | 1.06 (1.06 to 1.17); 57 | Met |
+| `--help`; `submit --help`; `job --help`, ms | 832; 352; 285 | 98; 252; 292 | |
+| Small rounds a second | 1,220; 1,188; out of time | 3,057; 3,331; 3,066 | 10,000: missed |
+| 1 MB inputs | 37; 21; 25 | 65; 28; 33 | Twice: missed |
+| 64 KiB inputs | 385; 294; 305 | 666; 340; 434 | Missed |
+| 64 KiB values | 180; 160; 156 | 218; 168; 195 | Missed |
+| 1 MB vectors | 19; 6.6; 6.1 | 19; 7.4; 7.3 | Missed |
+
 Two things did not help rounds of 1 MiB vectors, which cost the replicas 100 to 125 ms each. Two fewer copies of each frame gave no gain above the noise.
 An eightfold threshold for returning freed memory gave about a tenth in one run, and would keep up to 256 MiB in each process. Over half of the replicas' time is the kernel's, in writes and
 page faults: each logs 3 MiB of values and a 2 MiB result, and writes the result twice more in SQLite. Logging no result beside its values is the next thing to try.
