@@ -97,6 +97,19 @@ def test_a_map_with_no_workers_asks_for_some_and_a_paused_job_does_not(client, c
     assert client.capacity(handler=crew.handler).waiting == 0  # the finished map wants none back
 
 
+def test_an_open_rounds_waiting_seats_count_under_their_own_tag(client, crew):
+    gate = threading.Event()
+    crew.hire(lambda task, _: 1, count=2, tags=["a"])
+    crew.hire(held_until(gate), count=3, slots=1, tags=["b"])
+    hog = crew.job(th.Sum(), fanout=3, needs=["b"], deadline=60).submit("slow")
+    until(lambda: client.capacity(handler=crew.handler, tags=["b"]).free == 0)
+    job = crew.job(th.Sum(), fanout=5, panel={"a": 2, "b": 3}, every=600, deadline=60, input=0)
+    until(lambda: [client.capacity(handler=crew.handler, tags=[tag]).waiting for tag in "ab"] == [0, 3])
+    gate.set()
+    hog.result(20)
+    job.delete()
+
+
 def test_a_panels_seats_wait_for_their_own_tags(client, crew):
     def waiting():
         return [client.capacity(handler=crew.handler, tags=[tag]).waiting for tag in "ab"]

@@ -17,6 +17,7 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.text import counted
+from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.calls import Waiting
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -208,8 +209,8 @@ class Demand:
         return blocked or f"it waits for free slots with {job.spec.worker_needs}"
 
 
-def _seats_without_workers(open_round: OpenRound) -> int:
+def _seats_without_workers(open_round: OpenRound) -> Bitmap:
     """Those that wait for busy workers, and those for which too few workers are live."""
     table = open_round.seats
     unoffered = table.seats & ~(table.attempts.offered | table.queued) if open_round.lacks else 0
-    return ((table.blocked | unoffered) & ~table.fresh).bit_count()
+    return (table.blocked | unoffered) & ~table.fresh
