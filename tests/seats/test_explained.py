@@ -31,3 +31,14 @@ def test_benched_workers_are_counted():
         bench.run(0.2)
     assert (bench.seals[-1].unoffered, bench.seals[-1].benched) == (1, 1)
     assert "1 matching worker could take no seat" in explained(bench)
+
+
+def test_a_rounds_own_workers_are_not_taken_for_stuck_ones_at_its_deadline():
+    bench = Bench(fanout=1, deadline=60)
+    bench.hire("ab", work_s=None, slots=1)
+    bench.submit()
+    bench.job(2, fanout=2, every=60, deadline=1, input=0)
+    bench.run(0.9)
+    bench.run(0.6, leaders=False)  # so that the gateways report after the deadline, and before the seal
+    bench.run(0.5)
+    assert (bench.seals[-1].waiting, bench.seals[-1].stuck) == (1, 0)
