@@ -153,7 +153,7 @@ $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or newer is needed: make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-.venv/.runtime: pyproject.toml requirements.txt $(wildcard src/*/*.h src/*/*/*.[ch] src/*/*/*/*.[ch]) | $(BIN)/python
+.venv/.runtime: pyproject.toml requirements.txt $(wildcard src/*/*.h src/*/*/*.[ch] src/*/*/*/*.[ch] src/*/*/*/*/*.[ch]) | $(BIN)/python
 	$(BIN)/$(INSTALL) -c requirements.txt -e .
 	@touch $@
 

@@ -8,7 +8,7 @@
 A snapshot's transfer was dropped after 0.3 s without an answer to a beat, which waited behind the chunks, and its window was sent again as often.
 
 **Fix.** A reply says what its replica has and what it surely lacks. Anything else is unknown, as is a number that its log or a damaged file may yet give.
-`replica/healing.py` asks one peer at a time until its link closes, and gives up a gap only when each peer lacks it or is named as gone.
+`replica/history/healing.py` asks one peer at a time until its link closes, and gives up a gap only when each peer lacks it or is named as gone.
 A transfer sends a chunk again only once the follower shows that it was lost. It resumes by the snapshot's checksum, even in another term, since a leader that needs the slow
 follower for its quorum is deposed meanwhile.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `Reads.job` asked for proof only when the job was absent.
 
-**Fix.** Every read is confirmed (`replica/confirming.py`). A leader waits until a majority has answered a beat that was sent after the call came. A long poll is confirmed by the beats that
+**Fix.** Every read is confirmed (`replica/history/confirming.py`). A leader waits until a majority has answered a beat that was sent after the call came. A long poll is confirmed by the beats that
 pass while it waits. A follower asks the leader whether the job exists, and answers only in the leader's epoch. It does so itself, and not through its front, so that no caller can leave that out.
 Reads no longer write to the log, so they work on full disks.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The relay ran `prometheus_client`'s threaded server, which has no limits. A node counted a stranger only once asyncio had finished its handshake.
 
-**Fix.** The relay serves its metrics on its own loop, with the limits of a node's HTTP connections. `wire/handshakes.py` takes each TLS connection
+**Fix.** The relay serves its metrics on its own loop, with the limits of a node's HTTP connections. `wire/transport/handshakes.py` takes each TLS connection
 before its handshake, and one too many pushes out the oldest.
 
 **Wrong guess.** Cancelling the oldest handshake's task would risk bug 163. Its socket is shut down instead, so it fails as any other would.

@@ -8,7 +8,7 @@ terms, since each new leader was sent the same results. 12,800 ordinary tracebac
 **Cause.** Each failure's sample was searched for credentials, and each refused array printed whole, outside the allowance that bounds a
 leader's step. So was the error of each task that asked to retry.
 
-**Fix.** `rounds/leading/samples.py` holds the raw samples, and quotes them under an allowance that jobs share. A seal finishes its own as
+**Fix.** `rounds/leading/closing/samples.py` holds the raw samples, and quotes them under an allowance that jobs share. A seal finishes its own as
 pieces of its combining. A retry's error is searched only when it is shown. A long array is quoted by its ends.
 
 **Weighed and dropped.** Having workers send a failure again, as for a costly check, would delay the failure itself, and with it the

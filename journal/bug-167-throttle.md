@@ -19,7 +19,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | With two versions served, `--no-retry` asked short keys on every run. | A key forgot one version's short round when the other asked it, and the trial asked again on going back. | A key remembers each other version's short round. The trial keeps its short seals, and counts an input's asks across versions. |
-| A rerun took 10 scattered bad rows for an outage: 36 s and 25 rounds. | Only short keys get rounds, so they failed in a row. That also marked the version as broken, which moved the next run. | Up to five short keys after a graded one, in the order of submits, count against neither: `rounds/leading/bad_inputs.py`. |
+| A rerun took 10 scattered bad rows for an outage: 36 s and 25 rounds. | Only short keys get rounds, so they failed in a row. That also marked the version as broken, which moved the next run. | Up to five short keys after a graded one, in the order of submits, count against neither: `rounds/leading/starting/bad_inputs.py`. |
 
 **Tests.** `test_only_bad_rows_are_tried_on_the_other_version`, and the next in `tests/client/test_paid_once.py`.
 

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| An input waited 45 s and more for slots held only by overdue tasks. | A worker counted as busy until the latest deadline of any task since it was last idle, ended ones included. | For a worker that stays full and ends nothing, `gateway/stuck.py` works that out again from the open rounds. |
+| An input waited 45 s and more for slots held only by overdue tasks. | A worker counted as busy until the latest deadline of any task since it was last idle, ended ones included. | For a worker that stays full and ends nothing, `gateway/seating/stuck.py` works that out again from the open rounds. |
 | Of two periodic jobs with equal weights, one got 967 results and the other 0. | A job was charged for its seats as they arrived, and never let off those that expired unserved. | The dispatcher refunds them. |
 | Each `update` or `cancel` cost a backlogged job one turn. | It was charged on joining its line. | It is charged when it starts a round. |
 | Under overload, one job took every start. | Lines were served in a fixed order from one purse. | Lines take turns, by seats started and weight. |

@@ -10,7 +10,7 @@ Such a round that closes at its deadline is late by that much.
 **What changed.** A job whose seals took longer than its period fell further behind with each round. It now skips starts while one closed round
 waits behind another's seal (`arrears.py`, tested in `tests/seats/test_costly_jobs.py`).
 
-**Fix.** Once a round has 1 MiB of results, its leader works on them in the time that seals leave (`rounds/leading/head_starts.py`). Numbers are
+**Fix.** Once a round has 1 MiB of results, its leader works on them in the time that seals leave (`rounds/leading/closing/head_starts.py`). Numbers are
 cut out of their dicts and decoded, votes are counted, and a `TopK`'s tie breakers are worked out. By the same tool, each of those two rounds has under 0.1 s left, not 2.4 s.
 That was not measured on a running cluster. Closing such a round early would break promise 4, and a limit on its cost would refuse legal jobs.
 

@@ -7,7 +7,7 @@
 **Cause.** `map` asks again for rows that fell short while their job was slowed. The bad ones then came in a row, which looked like an outage, so each became a probe.
 Since the job was then slowed, each was asked up to four times, 3 s apart.
 
-**Fix.** A leader remembers the keys that failed with fewer than six in a row, once a round that started after the failure has been answered (`rounds/leading/bad_inputs.py`).
+**Fix.** A leader remembers the keys that failed with fewer than six in a row, once a round that started after the failure has been answered (`rounds/leading/starting/bad_inputs.py`).
 Their further failures do not slow the job, and while it probes they take no probe's turn. The same run takes 10 s.
 
 **A wrong guess.** That a short run of failures was sign enough. A driver that asked for three keys over and over in an outage would never have been slowed.

@@ -1,6 +1,6 @@
 # Bug 321: a gateway's matching of a panel ignored floors, zones and turns
 
-**Found by** reading `gateway/overlaps.py`, and shown by random fleets on the seats' bench.
+**Found by** reading `gateway/seating/overlaps.py`, and shown by random fleets on the seats' bench.
 
 **How it showed.** A periodic panel had just enough workers for its floors, some with several tags, and all busy when the round opened. In 12 of 30 fleets it sealed `short`.
 And beside a contested tag, a plentiful tag's seats went to the same few workers of one zone in every round.

@@ -17,7 +17,7 @@ what is sent when.
 
 | Module | Does | Replaced |
 | --- | --- | --- |
-| `wire/_bulk.c` | One pass of `epoll_wait` and `recv`; one pass of `send` | A tuple, a `bytes` and a socket object for each frame |
+| `wire/transport/_bulk.c` | One pass of `epoll_wait` and `recv`; one pass of `send` | A tuple, a `bytes` and a socket object for each frame |
 | `gateway/_intake.c` | Frames to rows, ticket checks, rows by shard | About 40 NumPy calls a batch, and a loop for `VALUES` frames |
 | `gateway/_mail.c` | A box of outcomes for each worker; task frames | Sorting all waiting outcomes for each dispatch, and a join for each worker |
 

@@ -42,8 +42,8 @@ skip starts, submitted inputs stay queued, and open rounds are never touched. A 
 
 - **"Our own stall proves nothing" is not written once.** `patience.py` has it for elections and links. These each detect a stall by themselves:
   `worker/core.py`, `relay/core.py`, `relay/workers.py`, `liveness/detector.py`, `liveness/count.py`, `gateway/core.py`, `gateway/server.py`,
-  `replica/server.py`, `cluster/mesh.py`, `client/connection.py`, `consensus/member.py` and `rounds/leading/sessions.py`. The shared part is one
+  `replica/server.py`, `cluster/mesh.py`, `client/connection.py`, `consensus/member.py` and `rounds/leading/presence/sessions.py`. The shared part is one
   comparison. Their thresholds run from 0.06 to 0.35 s and their remedies differ, so merging them changes timing and needs its own measurements.
 - **Some cores still have their fields drained.** `consensus.Member` returns its effects, and so do the leader's entries and updates, and the
   gateway's reports. The gateway's `outbox.writes` and `connections.drops`, and the machine's `records`, are taken by their owners.
-- `MOST_PATIENCE_S` names one timer in `timers.py` and another in `rounds/leading/sessions.py`.
+- `MOST_PATIENCE_S` names one timer in `timers.py` and another in `rounds/leading/presence/sessions.py`.

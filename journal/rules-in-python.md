@@ -23,7 +23,7 @@ plain statement that was wanted. So the C runs, and the Python defines it.
 
 | Definition | C | Held together by |
 | --- | --- | --- |
-| `rounds/leading/verdict_rules.py` | `_verdicts.c` | `tests/rounds/test_rules.py` |
+| `rounds/leading/closing/verdict_rules.py` | `_verdicts.c` | `tests/rounds/test_rules.py` |
 | `rounds/replicated/run_rules.py` | `_sheet.c` | the same |
 | `gateway/ticket_rules.py` | `tickets.h`, `_intake.c` | `tests/gateway/test_ticket_rules.py` |
 | `aggregates/encoded_rules.py` | `_encoded.c` | `tests/aggregates/test_encoded.py` |

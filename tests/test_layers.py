@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections import Counter
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
@@ -55,3 +56,9 @@ def test_cores_import_no_clock_socket_or_file():
 
 def test_no_file_is_over_500_lines():
     assert not [path for path in FILES if path.read_text().count("\n") > 500]
+
+
+def test_no_folder_of_the_core_has_over_20_modules():
+    core = [path for path in MODULES if package_of(path) in PURE | {"replica", "storage", "wire"}]
+    sizes = Counter(path.parent for path in core if path.stem != "__init__")
+    assert max(sizes.values()) <= 20, sizes.most_common(1)

@@ -10,10 +10,12 @@ import pytest
 
 from tallyhouse import limits, values
 from tallyhouse.drill import records
-from tallyhouse.gateway import core, dispatch, outbox, relays
+from tallyhouse.gateway import core, outbox
+from tallyhouse.gateway.presence import relays
+from tallyhouse.gateway.seating import dispatch
 from tallyhouse.model import outcome, seal
 from tallyhouse.relay import workers
-from tallyhouse.rounds.leading import verdict_rules
+from tallyhouse.rounds.leading.closing import verdict_rules
 from tallyhouse.rounds.replicated import run_rules
 from tallyhouse.wire import frames, mesh, relay, spans, worker
 from tests.test_layers import SOURCE
@@ -59,7 +61,7 @@ FACTS = {
         f"sizeof(Sent) == {relay.SENT.size} && sizeof(LinkTask) == {relay.TASK.size}",
         f"sizeof(Answer) == {relay.ANSWER.size}",
     ],
-    "gateway/_relays.c": [
+    "gateway/presence/_relays.c": [
         *laid_out("Link", relays.LINK),
         *laid_out("Route", relays.ROUTE),
         f"FIELDS_BEFORE_START == {worker.Offer.__struct_fields__.index('start_ms')}",
@@ -70,7 +72,7 @@ FACTS = {
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES
     ],
-    "rounds/leading/_verdicts.c": [
+    "rounds/leading/closing/_verdicts.c": [
         *equal(verdict_rules, "ERRORS_LOOKED_AT ARRIVAL_BINS"),
         f"sizeof(Run) == {run_rules.RUN.size} && sizeof(Row) == {run_rules.ROW.size}",
     ],

@@ -21,8 +21,8 @@ from tallyhouse.aggregates import Sum
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.leading.gateways import Name
-from tallyhouse.rounds.leading.homes import LEAST_RELAYS
+from tallyhouse.rounds.leading.presence.gateways import Name
+from tallyhouse.rounds.leading.seating.homes import LEAST_RELAYS
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard

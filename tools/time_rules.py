@@ -10,7 +10,7 @@ from random import Random
 
 import numpy as np
 
-from tallyhouse.rounds.leading import _verdicts, verdict_rules
+from tallyhouse.rounds.leading.closing import _verdicts, verdict_rules
 from tallyhouse.rounds.replicated import _sheet, run_rules
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.values import FLOAT

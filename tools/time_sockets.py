@@ -13,8 +13,8 @@ from time import monotonic, thread_time
 
 from tallyhouse.config import certs, tls
 from tallyhouse.wire.numbers import Numbers
-from tallyhouse.wire.sockets import Sockets, listen_tcp
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 
 WORKERS, BATCH, PASSES = 3200, 400, 20  # about one gateway of the storm
 BATCHES = [range(first, first + BATCH) for first in range(0, WORKERS, BATCH)] * PASSES

@@ -18,7 +18,7 @@ from tallyhouse.client import connection
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live
-from tallyhouse.wire.link import Handler, dial, listen
+from tallyhouse.wire.transport.link import Handler, dial, listen
 from tests.wire.test_cut_links import DROP_ALL, SO_ATTACH_FILTER
 
 

@@ -11,7 +11,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.wire.calls import ChangeJob
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 from tests.worker.hosts import eventually
 
 

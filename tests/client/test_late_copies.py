@@ -15,7 +15,7 @@ import tallyhouse as th
 from tallyhouse.errors import Unavailable
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import ChangeJob, Submit, SubmitMany
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 from tests.worker.hosts import eventually
 
 pytestmark = pytest.mark.slow

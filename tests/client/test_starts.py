@@ -6,7 +6,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.wire.api import OpenJob
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 pytestmark = pytest.mark.slow
 

@@ -19,7 +19,7 @@ from tallyhouse.model.view import CATALOG, FRONT_PORT, REPLICA_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.frames import frame
-from tallyhouse.wire.link import CLOSE, encode
+from tallyhouse.wire.transport.link import CLOSE, encode
 from tests.cli.test_admin import add, fleet, run, serving, wait_for_status
 from tests.faults.rig import until
 

@@ -11,7 +11,7 @@ from tallyhouse.rounds.replicated import entry
 from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.store import Store
 from tallyhouse.wire.calls import ChangeJob
-from tallyhouse.wire.link import BACKLOG_BYTES
+from tallyhouse.wire.transport.link import BACKLOG_BYTES
 from tests.cli.test_admin import serving, wait_for_status
 
 

@@ -11,11 +11,11 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.front.router import Router
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.view import CATALOG
-from tallyhouse.rounds.leading.capacity import SHARD_SEATS_PER_S
+from tallyhouse.rounds.leading.starting.capacity import SHARD_SEATS_PER_S
 from tallyhouse.values import encode
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import ChangeJob, DescribeJob, ReadSeals, Submit
-from tallyhouse.wire.link import Greeting, Handler, dial
+from tallyhouse.wire.transport.link import Greeting, Handler, dial
 
 SPEC = JobSpec(handler="h", aggregate=th.Sum(), fanout=2, deadline=0.1)
 

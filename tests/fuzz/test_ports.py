@@ -14,10 +14,11 @@ from tallyhouse import limits, values
 from tallyhouse.config.profile import load_profile
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
-from tallyhouse.wire import api, calls, link
+from tallyhouse.wire import api, calls
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, Splitter, frame
-from tallyhouse.wire.preamble import preamble
+from tallyhouse.wire.transport import link
+from tallyhouse.wire.transport.preamble import preamble
 from tests.fuzz.mutate import FLOATS, NUMBERS, ODD, SCALE, altered, damaged, seeded
 from tests.fuzz.parsers import AGGREGATES, SAMPLES, hello, row
 from tests.worker.scripted import pack

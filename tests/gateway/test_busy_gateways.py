@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
-from tallyhouse.gateway import _intake, inventories, lanes, news, results, supply
+from tallyhouse.gateway import _intake, lanes, results
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
+from tallyhouse.gateway.presence import inventories
+from tallyhouse.gateway.seating import news, supply
 from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT, TICK_S, FillSeats, Terms, round_key

@@ -5,8 +5,8 @@ import pytest
 from msgspec.msgpack import encode
 
 from tallyhouse.errors import Overloaded
-from tallyhouse.gateway import connections
-from tallyhouse.gateway.roster import ZONES
+from tallyhouse.gateway.presence import connections
+from tallyhouse.gateway.presence.roster import ZONES
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB, INT
 from tallyhouse.wire import bitmaps

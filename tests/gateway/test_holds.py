@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from tallyhouse.gateway import _holds, hold_rules
-from tallyhouse.gateway.leases import CONNECTION_BITS, connections_of
+from tallyhouse.gateway.presence.leases import CONNECTION_BITS, connections_of
+from tallyhouse.gateway.seating import _holds, hold_rules
 
 
 @pytest.mark.parametrize("seed", range(200))

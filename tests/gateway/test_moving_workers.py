@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallyhouse.gateway import rebalancer
+from tallyhouse.gateway.presence import rebalancer
 from tests.gateway.bench import Bench
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallyhouse.gateway.benching import REST_S, STRIKES
+from tallyhouse.gateway.seating.benching import REST_S, STRIKES
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import Sealed, round_key

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.errors import Invalid
-from tallyhouse.model.explain import explain
+from tallyhouse.model.explaining.explain import explain
 from tallyhouse.model.export import export, verify
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import SEAT_STATES, SealRecord, digest_of

@@ -11,8 +11,8 @@ from tallyhouse import limits
 from tallyhouse.errors import Unavailable
 from tallyhouse.node import porter
 from tallyhouse.node.ports import LOOPBACK, free_block
-from tallyhouse.wire.link import Greeting, Handler, dial, listen_as_group
-from tallyhouse.wire.preamble import preamble
+from tallyhouse.wire.transport.link import Greeting, Handler, dial, listen_as_group
+from tallyhouse.wire.transport.preamble import preamble
 
 
 class Group(Handler):

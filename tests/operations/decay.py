@@ -26,7 +26,7 @@ from tallyhouse.wire import api
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.calls import ReadSeals
 from tallyhouse.wire.frames import PROTOCOL, Splitter, frame
-from tallyhouse.wire.link import Greeting, Handler, dial
+from tallyhouse.wire.transport.link import Greeting, Handler, dial
 from tests.worker.hosts import serving
 
 FANOUT, CONNECTED = 100, 400

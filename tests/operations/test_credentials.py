@@ -17,10 +17,10 @@ from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
-from tallyhouse.wire import link
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import PROTOCOL, Splitter, frame
-from tallyhouse.wire.preamble import preamble
+from tallyhouse.wire.transport import link
+from tallyhouse.wire.transport.preamble import preamble
 from tests.operations.helpers import fleet, job_of, run
 from tests.worker.hosts import eventually
 

@@ -15,7 +15,7 @@ from unittest import mock
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
-from tallyhouse.wire.preamble import channel_name
+from tallyhouse.wire.transport.preamble import channel_name
 from tests.promises.child import end, read_lines, spawn, write_line
 from tests.promises.fleet import SLOTS, Fleet, question
 from tests.promises.network import HOST, REPLICA_PORT, Network

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tallyhouse.gateway import packets
-from tallyhouse.gateway.packets import Budget, Senders
+from tallyhouse.gateway.presence import packets
+from tallyhouse.gateway.presence.packets import Budget, Senders
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.relay import BURST_WRITES, MOST_SPACING_S
 from tallyhouse.wire.worker import BEAT

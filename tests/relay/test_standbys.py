@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from tallyhouse.gateway.standbys import AWAY_S, Standbys
+from tallyhouse.gateway.presence.standbys import AWAY_S, Standbys
 
 
 class Links:

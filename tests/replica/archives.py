@@ -7,7 +7,7 @@ import random
 
 import msgspec
 
-from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.history.archive import Archive
 from tallyhouse.wire.history import HistoryCall, HistoryReply, Record
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from tallyhouse.replica import archive
+from tallyhouse.replica.history import archive
 from tests.replica.archives import Shard
 
 

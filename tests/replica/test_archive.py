@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from tallyhouse.errors import Unavailable
-from tallyhouse.replica import archive as archive_module
+from tallyhouse.replica.history import archive as archive_module
 from tallyhouse.storage import history, history_file
 from tallyhouse.storage.history import Record
 from tallyhouse.storage.history_work import ORDER_KEPT_S

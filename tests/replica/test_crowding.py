@@ -5,9 +5,9 @@ from random import Random
 from types import SimpleNamespace
 
 from tallyhouse.replica.crowding import USUAL_S, Crowding
-from tallyhouse.rounds.leading.overload import STOP_S, Overload
+from tallyhouse.rounds.leading.starting.overload import STOP_S, Overload
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 from tests.rounds.test_overload import spec
 from tests.seats.bench import Bench
 

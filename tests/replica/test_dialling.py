@@ -3,7 +3,7 @@ from unittest.mock import Mock
 
 from tallyhouse.cluster import mesh
 from tallyhouse.replica import server
-from tallyhouse.wire.link import Greeting
+from tallyhouse.wire.transport.link import Greeting
 
 
 def test_a_stuck_dial_starts_afresh_when_its_node_dials_in(tmp_path, monkeypatch):

@@ -2,7 +2,7 @@ import asyncio
 
 from msgspec.msgpack import encode
 
-from tallyhouse.replica import keys, questions
+from tallyhouse.replica.history import keys, questions
 from tallyhouse.rounds.replicated import records
 from tests.replica.test_old_rounds import Stored
 from tests.rounds.bench import Bench

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from tallyhouse.errors import Unavailable
-from tallyhouse.replica import archive, healing, peers
+from tallyhouse.replica.history import archive, healing, peers
 from tallyhouse.storage import history
 from tallyhouse.storage.history_work import STEP_BYTES
 from tallyhouse.storage.record import ForeignDataError

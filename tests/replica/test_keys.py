@@ -5,7 +5,7 @@ import asyncio
 from msgspec.msgpack import encode
 
 from tallyhouse.cluster.lines import Lines
-from tallyhouse.replica import keys
+from tallyhouse.replica.history import keys
 from tallyhouse.rounds.replicated.records import Asked, label_of
 from tallyhouse.wire.calls import Submit
 from tests.rounds.bench import Bench

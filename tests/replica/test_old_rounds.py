@@ -8,7 +8,7 @@ from msgspec.msgpack import decode
 from tallyhouse import values
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.question import hash_of_input, is_seal_of
-from tallyhouse.replica import keys, questions
+from tallyhouse.replica.history import keys, questions
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.records import key_label

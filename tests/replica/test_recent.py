@@ -1,4 +1,4 @@
-from tallyhouse.replica.recent import MOST_BYTES, RecentSeals
+from tallyhouse.replica.history.recent import MOST_BYTES, RecentSeals
 from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from tallyhouse.model.job import Need
-from tallyhouse.rounds.leading.gateways import SPREAD, Session, preferred
+from tallyhouse.rounds.leading.presence.gateways import SPREAD, Session, preferred
 from tallyhouse.wire.mesh import Supply
 
 

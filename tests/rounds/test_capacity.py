@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.leading.capacity import check_room
+from tallyhouse.rounds.leading.starting.capacity import check_room
 from tallyhouse.testing import LocalCluster
 
 LARGE = JobSpec(handler="h", aggregate=th.Sum(), fanout=2000, every=2, deadline=2)

@@ -13,7 +13,7 @@ from tallyhouse.errors import Invalid, TallyhouseError
 from tallyhouse.model import export
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import digest_of
-from tallyhouse.rounds.leading.allowance import STEP_S, Allowance
+from tallyhouse.rounds.leading.closing.allowance import STEP_S, Allowance
 from tallyhouse.rounds.replicated import pages, records, snapshot
 from tallyhouse.values import Scored
 from tallyhouse.wire.history import DROP

@@ -11,7 +11,7 @@ from tallyhouse import limits
 from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Overloaded, TooLarge
 from tallyhouse.model.job import JobSpec
-from tallyhouse.replica.exports import PAGE_BYTES
+from tallyhouse.replica.history.exports import PAGE_BYTES
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
 from tallyhouse.rounds.replicated.machine import Machine

@@ -9,7 +9,7 @@ from msgspec.msgpack import decode, encode
 
 from tallyhouse.aggregates import Collect, Fields, VectorMean
 from tallyhouse.model.job import DAY
-from tallyhouse.replica import keys
+from tallyhouse.replica.history import keys
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine

@@ -3,7 +3,7 @@ import hashlib
 import numpy as np
 
 from tallyhouse.model.seal import SERIAL_BITS, name_mark
-from tallyhouse.rounds.leading.name_marks import NameMarks
+from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.replicated.names import GENERATION_S, Names
 
 FLEET = {prefix << SERIAL_BITS | n: f"w{prefix}-{n}" for prefix in (0, 7, 1 << 42) for n in range(2000)}

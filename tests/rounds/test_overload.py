@@ -8,7 +8,7 @@ import pytest
 
 from tallyhouse.aggregates import Sum
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.leading.overload import Overload
+from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.surroundings import Surroundings
 
 STEP_S, WORK_S, FANOUT = 0.02, 0.4, 200

@@ -10,8 +10,8 @@ import pytest
 from msgspec.msgpack import encode
 
 from tallyhouse.model.outcome import FIRST_CODE, Code
-from tallyhouse.rounds.leading import _verdicts, verdict_rules
-from tallyhouse.rounds.leading.verdict_rules import Batch, Result, Terms
+from tallyhouse.rounds.leading.closing import _verdicts, verdict_rules
+from tallyhouse.rounds.leading.closing.verdict_rules import Batch, Result, Terms
 from tallyhouse.rounds.replicated import _sheet, run_rules
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.values import BLOB, FLOAT, INT

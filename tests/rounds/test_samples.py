@@ -6,8 +6,8 @@ import pytest
 from tallyhouse import values
 from tallyhouse.aggregates import VectorMean, quoting
 from tallyhouse.aggregates.credentials import without_credentials
-from tallyhouse.rounds.leading import samples
-from tallyhouse.rounds.leading.allowance import STEP_S
+from tallyhouse.rounds.leading.closing import samples
+from tallyhouse.rounds.leading.closing.allowance import STEP_S
 from tallyhouse.wire.worker import ERROR
 from tests.rounds.bench import Bench
 

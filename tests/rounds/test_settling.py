@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from tallyhouse import limits, values
 from tallyhouse.model.outcome import Code
-from tallyhouse.replica import keys
-from tallyhouse.replica.reads import ready_rounds
+from tallyhouse.replica.history import keys
+from tallyhouse.replica.history.reads import ready_rounds
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Reuse
 from tallyhouse.rounds.replicated.rewind import as_restored, put_back, rewound

@@ -9,7 +9,7 @@ from msgspec.msgpack import encode
 from tallyhouse import limits, values
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds.leading import capacity
+from tallyhouse.rounds.leading.starting import capacity
 from tallyhouse.rounds.leading.tending import ENTRY_BYTES
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit

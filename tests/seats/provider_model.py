@@ -7,7 +7,7 @@ from random import Random
 from typing import NamedTuple
 
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.rounds.leading.throttle import Throttle
+from tallyhouse.rounds.leading.starting.throttle import Throttle
 from tallyhouse.worker.slots import most_backoff_s
 
 TICK_S, SLOTS, DEADLINE_S, ATTEMPTS = 0.01, 640, 30, 3

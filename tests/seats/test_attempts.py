@@ -4,7 +4,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import astuple
 
-from tallyhouse.rounds.leading.attempts import Attempts
+from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.replicated.state import SeatLog
 from tests.seats.bench import ABSTAIN, FAIL, Bench, counts
 from tests.seats.test_moves import waiting_for_one

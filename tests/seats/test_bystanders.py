@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallyhouse.rounds.leading import bystanders
+from tallyhouse.rounds.leading.presence import bystanders
 from tests.seats.bench import TICK_S, Bench, counts
 
 

@@ -5,9 +5,9 @@ import itertools
 import pytest
 
 from tallyhouse.aggregates import Stats, coerce
-from tallyhouse.gateway import supply
+from tallyhouse.gateway.seating import supply
 from tallyhouse.rounds.leading import tending
-from tallyhouse.rounds.leading.allowance import STEP_S
+from tallyhouse.rounds.leading.closing.allowance import STEP_S
 from tests.seats.bench import TICK_S, Bench, counts
 from tests.seats.test_many_rounds import LONGEST_STEP_S, TimedBench
 

@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from tallyhouse.rounds.leading.doubts import Doubts
+from tallyhouse.rounds.leading.seating.doubts import Doubts
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -1,6 +1,6 @@
 """A seal records why it lacked workers, so that its explanation need not guess."""
 
-from tallyhouse.model.explain import explain
+from tallyhouse.model.explaining.explain import explain
 from tallyhouse.model.seal import digest_of
 from tests.rounds.bench import spec_of
 from tests.seats.bench import FAIL, Bench

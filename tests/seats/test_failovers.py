@@ -4,10 +4,10 @@ from itertools import permutations
 
 import pytest
 
-from tallyhouse.gateway.roster import ZONES
-from tallyhouse.rounds.leading.labels import label
-from tallyhouse.rounds.leading.outlook import Outlook
-from tallyhouse.rounds.leading.seat_table import SeatTable, Witness
+from tallyhouse.gateway.presence.roster import ZONES
+from tallyhouse.rounds.leading.presence.outlook import Outlook
+from tallyhouse.rounds.leading.seating.labels import label
+from tallyhouse.rounds.leading.seating.seat_table import SeatTable, Witness
 from tallyhouse.wire.mesh import Progress, RoundSeats
 from tests.seats.bench import Bench, counts
 from tests.seats.test_moves import assert_it_counts_the_slow_worker, waiting_for_one

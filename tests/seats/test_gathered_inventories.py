@@ -1,6 +1,6 @@
 """A crowd's inventories gather for a while before the gateway takes their seats."""
 
-from tallyhouse.gateway import assignments
+from tallyhouse.gateway.seating import assignments
 from tests.seats.bench import Bench
 
 

@@ -9,8 +9,8 @@ import pytest
 
 from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, Values, Vote, coerce, fields, items
 from tallyhouse.limits import FANOUT
-from tallyhouse.rounds.leading import head_starts
-from tallyhouse.rounds.leading.allowance import Allowance
+from tallyhouse.rounds.leading.closing import head_starts
+from tallyhouse.rounds.leading.closing.allowance import Allowance
 from tallyhouse.values import BLOB, Scored, encode
 from tests.seats.bench import Bench
 

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from tallyhouse.rounds.leading.hearing import MOST_STOPS, Hearing, Stops
+from tallyhouse.rounds.leading.presence.hearing import MOST_STOPS, Hearing, Stops
 
 
 @pytest.mark.parametrize("seed", range(20))

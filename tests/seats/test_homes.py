@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from tallyhouse.model.job import Need
-from tallyhouse.rounds.leading.gateways import Session
-from tallyhouse.rounds.leading.homes import home
+from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.seating.homes import home
 from tallyhouse.wire.mesh import ROOM_DEPTHS, Load, Supply
 
 NEED, WORKERS, SEATS = Need("h", None, ()), 3000, 2000

@@ -7,9 +7,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tallyhouse.rounds.leading.labels import Evidence, label
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
-from tallyhouse.rounds.leading.sessions import Sessions
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.seating.labels import Evidence, label
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Queued, Round, SeatLog

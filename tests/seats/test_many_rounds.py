@@ -4,7 +4,7 @@ import pytest
 
 from tallyhouse.gateway.session import REPORT_ROUNDS
 from tallyhouse.rounds.leading.looks import Looks
-from tallyhouse.rounds.leading.offers import Offers
+from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.wire.mesh import round_key
 from tests.seats.bench import TICK_S, Bench
 

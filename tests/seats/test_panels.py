@@ -5,7 +5,7 @@ import pytest
 
 from tallyhouse.aggregates import Sum, Vote
 from tallyhouse.errors import Invalid
-from tallyhouse.model.explain import explain
+from tallyhouse.model.explaining.explain import explain
 from tallyhouse.model.export import export, verify
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import digest_of

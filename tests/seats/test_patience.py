@@ -4,7 +4,7 @@ import pytest
 
 from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Invalid
-from tallyhouse.gateway.leases import Cause
+from tallyhouse.gateway.presence.leases import Cause
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.tending import Tending

@@ -6,7 +6,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.rounds.leading import open_rounds, quiet, seat_table
+from tallyhouse.rounds.leading import open_rounds, quiet
+from tallyhouse.rounds.leading.seating import seat_table
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import FAIL, Bench

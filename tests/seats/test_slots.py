@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from tallyhouse.rounds.leading.gateways import Session, deal_by_node
+from tallyhouse.rounds.leading.presence.gateways import Session, deal_by_node
 from tests.seats.bench import FAIL, Bench, counts
 
 

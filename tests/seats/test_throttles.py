@@ -10,7 +10,7 @@ from tallyhouse.aggregates import Sum
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.leading.throttle import Throttle
+from tallyhouse.rounds.leading.starting.throttle import Throttle
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats import provider_model
 from tests.seats.bench import FAIL, Bench

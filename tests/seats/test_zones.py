@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.rounds.leading import gateways, offers
-from tallyhouse.rounds.leading.zones import Spread
+from tallyhouse.rounds.leading.presence import gateways
+from tallyhouse.rounds.leading.seating import offers
+from tallyhouse.rounds.leading.seating.zones import Spread
 from tests.seats.bench import Bench
 from tests.seats.test_homes import NEED, fleet
 

@@ -19,7 +19,7 @@ from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.model.view import FRONT_PORT, WORKER_PORT, endpoint
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
-from tallyhouse.wire.proxy import Proxy, proxy_for
+from tallyhouse.wire.transport.proxy import Proxy, proxy_for
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually, leader_of, serving
 

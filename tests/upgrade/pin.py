@@ -68,7 +68,8 @@ def _row():
 
 
 def _link():
-    others = "wire.worker", "wire.relay", "wire.spans", "wire.encryption", "wire.tcp"  # no link sends these
+    # No link sends these.
+    others = "wire.worker", "wire.relay", "wire.spans", "wire.transport.encryption", "wire.transport.tcp"
     return schemas(modules("wire", "model", "catalog.commands", "consensus.messages", without=others))
 
 

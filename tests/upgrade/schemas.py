@@ -18,9 +18,10 @@ from tallyhouse import limits
 def modules(*names, without=()):
     """A package stands for all of its modules."""
     found = []
-    for module in (importlib.import_module(f"tallyhouse.{name}") for name in names):
-        inside = [each.name for each in pkgutil.iter_modules(getattr(module, "__path__", []))]
-        found += [importlib.import_module(f"{module.__name__}.{name}") for name in inside] or [module]
+    for name in names:
+        module = importlib.import_module(f"tallyhouse.{name}")
+        inside = [f"{name}.{each.name}" for each in pkgutil.iter_modules(getattr(module, "__path__", []))]
+        found += modules(*inside) or [module]
     return [module for module in found if module.__name__.removeprefix("tallyhouse.") not in without]
 
 

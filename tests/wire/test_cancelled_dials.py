@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from tallyhouse.wire.frames import frame
-from tallyhouse.wire.link import READY, Greeting, Handler, Link, dial
+from tallyhouse.wire.transport.link import READY, Greeting, Handler, Link, dial
 
 
 class Keeper(Handler):

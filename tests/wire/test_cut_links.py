@@ -11,9 +11,9 @@ import pytest
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.gateway.server import Server
-from tallyhouse.wire import preamble
 from tallyhouse.wire.calls import Recall
-from tallyhouse.wire.link import Greeting, Handler, dial, listen
+from tallyhouse.wire.transport import preamble
+from tallyhouse.wire.transport.link import Greeting, Handler, dial, listen
 
 SO_ATTACH_FILTER = 26
 DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # one instruction: return 0

@@ -19,7 +19,7 @@ from tallyhouse.relay.core import Relay
 from tallyhouse.relay.metrics import listen_for_scrapes, serve_metrics
 from tallyhouse.web import connection, server
 from tallyhouse.web.stalls import Stalls
-from tallyhouse.wire import link, preamble
+from tallyhouse.wire.transport import link, preamble
 from tests.relay.bench import LINK_HELLO
 
 MOST = 5

@@ -7,7 +7,7 @@ import pytest
 from tallyhouse.errors import Overloaded, Unavailable
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import ReadClock
-from tallyhouse.wire.link import NUDGE_S, Greeting, Handler, Link, dial, listen
+from tallyhouse.wire.transport.link import NUDGE_S, Greeting, Handler, Link, dial, listen
 
 
 class Echo(Handler):
@@ -36,7 +36,7 @@ def test_the_calls_of_one_turn_share_a_write_and_so_do_their_replies():
 
 @pytest.mark.parametrize(("resent", "error"), [(False, Overloaded), (True, Unavailable)])
 def test_a_full_link_never_tells_a_resent_call_that_it_changed_nothing(monkeypatch, resent, error):
-    monkeypatch.setattr("tallyhouse.wire.link.CALLS", 0)
+    monkeypatch.setattr("tallyhouse.wire.transport.link.CALLS", 0)
     monkeypatch.setattr(Echo, "calls", Forward)
 
     async def run():

@@ -13,9 +13,9 @@ from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import load_node
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.node import binding, supervisor
-from tallyhouse.wire import link, names
-from tallyhouse.wire.link import Greeting, Handler, dial, listen
-from tallyhouse.wire.sockets import listen_tcp
+from tallyhouse.wire.transport import link, names
+from tallyhouse.wire.transport.link import Greeting, Handler, dial, listen
+from tallyhouse.wire.transport.sockets import listen_tcp
 from tallyhouse.worker.dialer import Dial
 from tallyhouse.worker.session import connect
 

@@ -12,10 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tallyhouse.config import certs, tls
-from tallyhouse.wire import sockets as module
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.relay import ALPN
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.transport import sockets as module
 
 
 class Port:

@@ -32,44 +32,44 @@ SAMPLE_S = 0.004  # of CPU
 # By unit of work, then by module. A name that the source no longer has is passed over.
 WRAPPED = {
     "result": {
-        "gateway._relays": "parse offer flush",
+        "gateway.presence._relays": "parse offer flush",
         "gateway._intake": "parse route",
         "gateway._mail": "post tasks collect",
         "gateway.results": "ResultQueue.pass_tick ResultQueue.settle ResultQueue.take_batch "
         "ResultQueue.take_names ResultQueue.upkeep",
-        "rounds.leading._verdicts": "decide",
+        "rounds.leading.closing._verdicts": "decide",
         "rounds.replicated._sheet": "record seats_by_outcome",
     },
-    "sockets": {"wire.sockets": "Sockets.poll Sockets.write"},
+    "sockets": {"wire.transport.sockets": "Sockets.poll Sockets.write"},
     "step": {
         "gateway.server": "Server._step",
         "gateway.core": "Gateway.receive Gateway.send Gateway._upkeep",
         "replica.host": "Host._step Host._finish Host.receive",
         "replica.shard": "ShardApp.flush",
     },
-    "scan": {"gateway.core": "Gateway._judge", "gateway.supply": "SupplyCounter.count"},
+    "scan": {"gateway.core": "Gateway._judge", "gateway.seating.supply": "SupplyCounter.count"},
     "worker": {
         "gateway.server": "Server._send_census",
         "gateway.core": "Gateway._greet",
-        "gateway.joins": "Joins.take",
-        "gateway.connections": "Connections._close_link",
-        "gateway.assignments": "SeatAssignments._adopt_gathered",
+        "gateway.presence.joins": "Joins.take",
+        "gateway.presence.connections": "Connections._close_link",
+        "gateway.seating.assignments": "SeatAssignments._adopt_gathered",
     },
     "report": {
         "gateway.core": "Gateway._report",
         "gateway.session": "ShardSession.report ShardSession.update",
         "rounds.leading.leader": "Leader.report Leader.updates",
-        "rounds.leading.sessions": "Sessions.judge",
+        "rounds.leading.presence.sessions": "Sessions.judge",
     },
     "evidence": {
-        "gateway.assignment": "Assignment.describe",
-        "gateway.assignments": "SeatAssignments.take_changes SeatAssignments.refuse",
+        "gateway.seating.assignment": "Assignment.describe",
+        "gateway.seating.assignments": "SeatAssignments.take_changes SeatAssignments.refuse",
         "gateway.core": "Gateway._note_changes",
         "rounds.leading.open_rounds": "OpenRounds.hear OpenRounds.take_logs",
     },
     "dealing": {
-        "gateway.dispatch": "Dispatch._serve_arrivals Dispatch._serve_queue",
-        "gateway.assignments": "SeatAssignments.fill",
+        "gateway.seating.dispatch": "Dispatch._serve_arrivals Dispatch._serve_queue",
+        "gateway.seating.assignments": "SeatAssignments.fill",
         "gateway.session": "ShardSession._follow_seal",
         "gateway.outbox": "Outbox.hurry",
         "rounds.leading.tending": "Tending.start",
@@ -84,7 +84,7 @@ WRAPPED = {
         "rounds.replicated.machine": "Machine.apply",
     },
     "entry": {"rounds.shard": "Shard.propose Shard.apply Shard.snapshot Shard.restore"},
-    "link": {"wire.link": "Link._write Link._flush Link.data_received"},
+    "link": {"wire.transport.link": "Link._write Link._flush Link.data_received"},
     "memory": {"node.garbage": "collect_steadily trim_steadily"},
 }
 

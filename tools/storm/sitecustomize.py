@@ -8,7 +8,7 @@ if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
     import meter
 
     if os.environ.get(meter.NO_BALANCING):
-        from tallyhouse.gateway import rebalancer
+        from tallyhouse.gateway.presence import rebalancer
 
         rebalancer.BALANCE_SHARE = 0.0
     if os.environ.get(meter.FOLDER):

@@ -40,7 +40,7 @@ COMMANDS = {
 SERVER_COMMANDS = {
     "backup", "demo", "drill", "drill-part", "init", "node", "relay", "renew", "restore", "serve", "up",
 }  # fmt: skip
-SERVER_MODULE = "tallyhouse.wire._bulk"  # it is in C, which only the whole package builds
+SERVER_MODULE = "tallyhouse.wire.transport._bulk"  # it is in C, which only the whole package builds
 
 SERVICES = {"drill-part", "relay", "serve", "up", "worker"}  # whose output is a log, and no result
 YOUNG_OBJECTS = 50_000  # between collections in the others, whose records hold no cycles

@@ -20,7 +20,7 @@ from tallyhouse.errors import Conflict, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, FRONT_PORT, View, endpoint
 from tallyhouse.wire.api import Order, ReadSighting, Recover, Sighting
 from tallyhouse.wire.calls import ReplicaStatus
-from tallyhouse.wire.link import Greeting, Handler, Link, dial
+from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial
 
 ANSWER_S = 4.0  # for a node, after which it is taken to be frozen
 ORDER_S = 15.0

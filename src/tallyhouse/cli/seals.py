@@ -17,8 +17,8 @@ from tallyhouse.cli.inputs import file_argument, json_lines
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid, NotFound
 from tallyhouse.model import export as exports
-from tallyhouse.model.explain import Explanation
-from tallyhouse.model.progress import Progress
+from tallyhouse.model.explaining.explain import Explanation
+from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.text import columns, counted, printable
 

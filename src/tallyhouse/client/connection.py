@@ -22,8 +22,8 @@ from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES, FRONT_PORT, balancer_of, endpoint, still_listed
 from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster, Forward
 from tallyhouse.wire.calls import Call
-from tallyhouse.wire.link import Greeting, Handler, Link, dial
-from tallyhouse.wire.proxy import Proxy, proxy_for
+from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial
+from tallyhouse.wire.transport.proxy import Proxy, proxy_for
 
 LINKS = 3  # one in use, and the rest on standby
 TICK_S = 0.02

@@ -31,12 +31,12 @@ from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
 from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
+from tallyhouse.model.explaining.progress import Progress
+from tallyhouse.model.explaining.seats import Seat, no_input, seats_of
 from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.notes import Meta
-from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.model.seats import Seat, no_input, seats_of
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.values import decode
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded

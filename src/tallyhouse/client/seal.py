@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.msgpack import decode, encode
 
 from tallyhouse.errors import ShortRound
-from tallyhouse.model.explain import Explanation, causes, explain
+from tallyhouse.model.explaining.explain import Explanation, causes, explain
 from tallyhouse.model.export import summary
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import ClosedBy, SealRecord, Status, TagSeats

@@ -22,11 +22,11 @@ from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.contributors import Contributor
+from tallyhouse.model.explaining.progress import Progress
+from tallyhouse.model.explaining.seats import Seat
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.notes import Meta
-from tallyhouse.model.progress import Progress
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.model.seats import Seat
 from tallyhouse.wire.api import AUDIT_EVENTS, Capacity, Live, Status
 from tallyhouse.wire.calls import AskAgain, Call
 

@@ -22,7 +22,6 @@ from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.patience import Patience
 from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.wire.api import TokenInfo
-from tallyhouse.wire.link import Greeting, Handler, Link, dial, reason_for
 from tallyhouse.wire.mesh import (
     ECHO_S,
     IDLE_BEAT_S,
@@ -37,7 +36,8 @@ from tallyhouse.wire.mesh import (
     ViaFollower,
     WorkerCounts,
 )
-from tallyhouse.wire.preamble import MAGIC
+from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial, reason_for
+from tallyhouse.wire.transport.preamble import MAGIC
 
 REDIAL_S = 0.1
 COMPLAINT_GAP_S = 60.0

@@ -15,7 +15,7 @@ from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.wire.api import ToLeader
 from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 LOOK_S = 1.0  # a group that has no leader at two looks in a row needs a detour
 CHECK_S = 0.1  # between checks that the follower still reaches its leader

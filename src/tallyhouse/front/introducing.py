@@ -7,8 +7,8 @@ from collections.abc import Iterable
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View, endpoint
-from tallyhouse.wire.link import Greeting, Handler, dial
 from tallyhouse.wire.mesh import NewView
+from tallyhouse.wire.transport.link import Greeting, Handler, dial
 
 
 class Introducer:

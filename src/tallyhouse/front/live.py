@@ -10,7 +10,7 @@ from tallyhouse.liveness.count import Count, best
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import CountLive, Live
 from tallyhouse.wire.census import CENSUS_S
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 WAIT_S = 0.1  # for each of two tries
 OLDEST_S = 1.95  # an answer with older news, as after a slow try or a stall here, is asked for again

@@ -9,7 +9,7 @@ from tallyhouse.front.status import survey
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire.api import Order, Recover, Sighting
 from tallyhouse.wire.calls import AbandonGaps, ForceRecover
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 SIGHT_S = 1.5  # for a replica to answer
 RECOVER_S = 10.0

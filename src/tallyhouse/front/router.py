@@ -18,7 +18,7 @@ from tallyhouse.front.detours import Detours
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals, as_resent
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 PATIENCE_S = 0.3  # without a leader, before the client is told to try another node
 RETRY_S = 0.01

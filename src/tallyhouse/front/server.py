@@ -11,7 +11,7 @@ from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.model.view import View
 from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall
-from tallyhouse.wire.link import Handler, Link
+from tallyhouse.wire.transport.link import Handler, Link
 
 LINKS = 10_000
 UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together

@@ -16,14 +16,14 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
 from tallyhouse.gateway.backlog import blob_bytes, sizes_of
-from tallyhouse.gateway.connections import Connections, Greeting
 from tallyhouse.gateway.epochs import TAG_SHIFT
-from tallyhouse.gateway.joins import Joins
 from tallyhouse.gateway.notes import refuse_notes
 from tallyhouse.gateway.outbox import Outbox
-from tallyhouse.gateway.relays import Note, Relays
+from tallyhouse.gateway.presence.connections import Connections, Greeting
+from tallyhouse.gateway.presence.joins import Joins
+from tallyhouse.gateway.presence.relays import Note, Relays
+from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.room import Room
-from tallyhouse.gateway.roster import Roster
 from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code

@@ -15,7 +15,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Invalid, ProtocolError
 from tallyhouse.gateway.epochs import Epochs
 from tallyhouse.gateway.outbox import Outbox
-from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.model.notes import checked_amounts
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import decode, frame

@@ -3,8 +3,8 @@
 import numpy as np
 
 from tallyhouse.gateway import _mail
-from tallyhouse.gateway.relays import Relays, Rhythm
-from tallyhouse.gateway.roster import Roster
+from tallyhouse.gateway.presence.relays import Relays, Rhythm
+from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
 from tallyhouse.timers import GATEWAY_BEAT_S

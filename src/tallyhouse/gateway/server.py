@@ -16,7 +16,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.crowding import MORE_GATEWAYS, Crowding
-from tallyhouse.gateway.rebalancer import EMPTY_S
+from tallyhouse.gateway.presence.rebalancer import EMPTY_S
 from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
@@ -25,9 +25,9 @@ from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.census import CENSUS_S
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Slow, Update, WorkerCounts
-from tallyhouse.wire.sockets import Sockets, listen_tcp
+from tallyhouse.wire.transport.link import Link
+from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_LOOKS = 4  # in a row with no leader, after which workers are sent elsewhere

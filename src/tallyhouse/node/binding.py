@@ -8,7 +8,7 @@ from tallyhouse.config.addresses import is_loopback
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import endpoint
-from tallyhouse.wire.names import family_of, look_up
+from tallyhouse.wire.transport.names import family_of, look_up
 
 EVERY_ADDRESS = {socket.AF_INET: "0.0.0.0", socket.AF_INET6: "::"}
 

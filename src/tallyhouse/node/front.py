@@ -12,7 +12,7 @@ from tallyhouse.front.server import Clients
 from tallyhouse.front.steward import tend
 from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, View
 from tallyhouse.web.server import Web
-from tallyhouse.wire.link import listen
+from tallyhouse.wire.transport.link import listen
 
 
 async def main(config: NodeConfig, stop: asyncio.Event) -> None:

@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from tallyhouse import limits
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.model.view import REPLICA_PORT
-from tallyhouse.wire.link import GREET_S
-from tallyhouse.wire.preamble import BACKLOG, MAGIC, PREAMBLE, Acceptor, Where, pass_on
+from tallyhouse.wire.transport.link import GREET_S
+from tallyhouse.wire.transport.preamble import BACKLOG, MAGIC, PREAMBLE, Acceptor, Where, pass_on
 
 
 @dataclass(slots=True)

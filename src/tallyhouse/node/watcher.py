@@ -21,8 +21,8 @@ from tallyhouse.node.speed import keep_timing
 from tallyhouse.node.sweep import has_foreign_log, keep_sweeping
 from tallyhouse.storage.store import mark_name
 from tallyhouse.wire.api import ReadView
-from tallyhouse.wire.link import Handler, Link, listen_as_group
 from tallyhouse.wire.mesh import NewView
+from tallyhouse.wire.transport.link import Handler, Link, listen_as_group
 
 VIEW_SAVED = signal.SIGUSR1
 VIEW_REPLACED = signal.SIGUSR2  # every process must start afresh from the saved view

@@ -16,7 +16,7 @@ from tallyhouse.errors import Invalid
 from tallyhouse.model.view import endpoint
 from tallyhouse.relay.core import Relay
 from tallyhouse.web.connection import Connection, Connections
-from tallyhouse.wire.sockets import listen_tcp
+from tallyhouse.wire.transport.sockets import listen_tcp
 
 PREFIX = "tallyhouse_relay_"
 HEALTH_PATHS = "/healthz", "/readyz"

@@ -20,7 +20,7 @@ from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailabl
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
-from tallyhouse.wire.sockets import Sockets, listen_tcp
+from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 from tallyhouse.worker.dialer import Moved
 from tallyhouse.worker.session import connect
 

@@ -30,7 +30,7 @@ from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import HEADER, PROTOCOL, check_protocol, decode, frame, joined
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.streams import Streams
+from tallyhouse.wire.transport.streams import Streams
 
 DUE_S = GATEWAY_BEAT_S - 0.15  # after its last frame, a worker gets another at the relay's next look
 HELLO_S = 5.0

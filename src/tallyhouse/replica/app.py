@@ -11,7 +11,7 @@ from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.replica.host import Host
 from tallyhouse.wire.calls import JobCall, ReplicaStatus
-from tallyhouse.wire.link import Link
+from tallyhouse.wire.transport.link import Link
 
 
 class Replica(Protocol):

@@ -18,8 +18,8 @@ from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, ReadView, TokenInfo
 from tallyhouse.wire.calls import ReadEvents, ReplicaStatus
 from tallyhouse.wire.census import LiveWorkers
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import ChoreTime, NewView, WorkerCounts
+from tallyhouse.wire.transport.link import Link
 
 TICK_S = 0.1
 CROWD_S = 1.0

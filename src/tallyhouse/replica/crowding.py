@@ -1,4 +1,4 @@
-"""Promise 3: whether the network between a shard's replicas is full, for rounds/leading/overload.py.
+"""Promise 3: whether the network between a shard's replicas is full, for rounds/leading/starting/overload.py.
 
 A full network soon costs the shard its leader, and a new one has measured nothing. So every replica keeps
 watch, by the kernel's round trips. Those do not grow when a peer's process is only slow or frozen.
@@ -9,7 +9,7 @@ import statistics
 from collections import deque
 from collections.abc import Mapping
 
-from tallyhouse.rounds.leading.overload import ONSET_S
+from tallyhouse.rounds.leading.starting.overload import ONSET_S
 
 USUAL_S = 30.0  # over which the quickest round trip is taken, since a way can get longer for good
 DELAYED_ACK_S = 0.04  # that the kernel may add to any round trip

@@ -7,12 +7,12 @@ from collections.abc import Iterator, Sequence
 from random import Random
 
 from tallyhouse.errors import NotFound
+from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.job import JobSpec, Need
-from tallyhouse.model.progress import Progress
 from tallyhouse.rounds.leading.leader import Leader
-from tallyhouse.rounds.leading.offers import Offers
 from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
-from tallyhouse.rounds.leading.panel_offers import PanelOffers
+from tallyhouse.rounds.leading.seating.offers import Offers
+from tallyhouse.rounds.leading.seating.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Round

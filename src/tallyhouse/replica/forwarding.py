@@ -1,9 +1,9 @@
 """A follower's part in reaching gateways: it says which it is linked to, and carries a leader's traffic."""
 
 from tallyhouse.replica.app import Replica
-from tallyhouse.rounds.leading.gateways import Name
-from tallyhouse.wire.link import Link
+from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.wire.mesh import IndirectProbe, Probe, Reach, Report, Update, ViaFollower
+from tallyhouse.wire.transport.link import Link
 
 
 class Forwarder:

@@ -24,8 +24,8 @@ from tallyhouse.errors import (
     Unavailable,
 )
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
-from tallyhouse.replica import keys, questions
-from tallyhouse.replica.archive import Archive
+from tallyhouse.replica.history import keys, questions
+from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.replicated.cancels import owners_with, shared_with

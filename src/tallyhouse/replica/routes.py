@@ -12,10 +12,9 @@ from time import monotonic
 
 from tallyhouse.replica.app import Replica
 from tallyhouse.replica.forwarding import Forwarder
-from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
@@ -28,6 +27,7 @@ from tallyhouse.wire.mesh import (
     Update,
     ViaFollower,
 )
+from tallyhouse.wire.transport.link import Link
 
 QUIET_S = 2 * LEAD_BEAT_S  # before a gateway is probed
 IDLE_QUIET_S = IDLE_BEAT_S + QUIET_S

@@ -21,8 +21,8 @@ from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.api import OnBehalf, ToLeader
 from tallyhouse.wire.calls import ForceRecover, JobCall, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
-from tallyhouse.wire.link import Greeting, Handler, Link, decoder, listen_as_group
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
+from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, listen_as_group
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader

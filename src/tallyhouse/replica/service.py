@@ -10,8 +10,8 @@ from msgspec.msgpack import encode
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.replica.anchor import Anchor
-from tallyhouse.replica.archive import Archive
-from tallyhouse.replica.recent import RecentSeals
+from tallyhouse.replica.history.archive import Archive
+from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above

@@ -20,23 +20,23 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import listed_name, sees_job
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
-from tallyhouse.replica.archive import Archive, misnumbered
-from tallyhouse.replica.confirming import Confirmer
 from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
-from tallyhouse.replica.exports import Exports
+from tallyhouse.replica.history.archive import Archive, misnumbered
+from tallyhouse.replica.history.confirming import Confirmer
+from tallyhouse.replica.history.exports import Exports
+from tallyhouse.replica.history.peers import Peers
+from tallyhouse.replica.history.reads import Reads
+from tallyhouse.replica.history.recent import RecentSeals
+from tallyhouse.replica.history.unshelving import Unshelver
 from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.listing import page_of
-from tallyhouse.replica.peers import Peers
-from tallyhouse.replica.reads import Reads
-from tallyhouse.replica.recent import RecentSeals
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.sounding import Sounding
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.replica.turns import Turns
-from tallyhouse.replica.unshelving import Unshelver
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
@@ -88,8 +88,8 @@ from tallyhouse.wire.calls import (
 )
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.history import HistoryCall
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
+from tallyhouse.wire.transport.link import Link
 
 CLOCK_S = 0.1
 TELL_S = 1.5 * CLOCK_S  # so that followers are told the time at every other look

@@ -10,8 +10,8 @@ import math
 from time import monotonic
 
 from tallyhouse.replica.app import Replica
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import Probe
+from tallyhouse.wire.transport.link import Link
 
 ANSWER_S = 0.02  # for a probe,
 ANSWER_TRIPS = 3  # plus this many of the link's shortest round trips

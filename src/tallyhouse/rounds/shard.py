@@ -10,8 +10,8 @@ from msgspec.msgpack import encode
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
-from tallyhouse.rounds.leading.gateways import Name
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import decode_entry

@@ -19,7 +19,7 @@ from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall, Forward, Forwarded
 from tallyhouse.wire.caller import Ask
 from tallyhouse.wire.calls import FindVersions, ReadSeals, Submit, SubmitMany
-from tallyhouse.wire.link import decoder
+from tallyhouse.wire.transport.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
 BODY_S = 10.0

@@ -8,11 +8,11 @@ import msgspec
 
 from tallyhouse.errors import Invalid, NotFound
 from tallyhouse.model.audit import AuditEvent
-from tallyhouse.model.explain import Explanation
+from tallyhouse.model.explaining.explain import Explanation
+from tallyhouse.model.explaining.progress import Progress
+from tallyhouse.model.explaining.seats import Seat
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
-from tallyhouse.model.progress import Progress
-from tallyhouse.model.seats import Seat
 from tallyhouse.web import batches, health, jobs, metrics, seals
 from tallyhouse.web import shapes as s
 from tallyhouse.web.batch_shapes import Batch, NewBatch

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from tallyhouse import limits, values
 from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, TooLarge, Unavailable
-from tallyhouse.model.explain import explain
+from tallyhouse.model.explaining.explain import explain
+from tallyhouse.model.explaining.progress import Progress
+from tallyhouse.model.explaining.seats import no_input, seats_of
 from tallyhouse.model.export import contributions, export, json_value, summary
 from tallyhouse.model.job import JobInfo
-from tallyhouse.model.progress import Progress
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.model.seats import no_input, seats_of
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit, named_version
 from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
@@ -40,8 +40,8 @@ from tallyhouse.wire.calls import (
     new_request,
 )
 from tallyhouse.wire.cursor import Cursor
-from tallyhouse.wire.link import decoder
 from tallyhouse.wire.pages import read_all
+from tallyhouse.wire.transport.link import decoder
 
 CURSOR_CHARS = limits.MIB
 DETAIL_BYTES = 8 * limits.MIB  # as stored; JSON takes several times as much

@@ -19,7 +19,7 @@ from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
 from tallyhouse.web.routes import API, Route, choose, fixed
 from tallyhouse.web.seals import event
 from tallyhouse.web.site import Site
-from tallyhouse.wire.handshakes import serve
+from tallyhouse.wire.transport.handshakes import serve
 
 _MEDIA = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 

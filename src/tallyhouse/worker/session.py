@@ -18,9 +18,9 @@ from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S, MOST_RESENDS
-from tallyhouse.wire.names import resolve
-from tallyhouse.wire.proxy import Proxy, proxy_for
-from tallyhouse.wire.tcp import info_of, tcp_info
+from tallyhouse.wire.transport.names import resolve
+from tallyhouse.wire.transport.proxy import Proxy, proxy_for
+from tallyhouse.wire.transport.tcp import info_of, tcp_info
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome

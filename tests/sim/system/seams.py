@@ -13,23 +13,25 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from tallyhouse import limits
-from tallyhouse.gateway import assignments
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.gateway.seating import assignments
 from tallyhouse.relay import server as relay_server
 from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
-from tallyhouse.replica.archive import Archive
-from tallyhouse.rounds.leading import bystanders, gateways, homes
+from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
-from tallyhouse.wire import link
+from tallyhouse.rounds.leading.presence import bystanders, gateways
+from tallyhouse.rounds.leading.seating import homes
 from tallyhouse.wire.mesh import job_of
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.transport import link
 from tests.sim.replica import SimReplica
 
 SHELLS = tuple(
-    f"tallyhouse.{name}" for name in ("replica.", "gateway.", "cluster.", "front.", "relay.", "wire.link")
+    f"tallyhouse.{name}"
+    for name in ("replica.", "gateway.", "cluster.", "front.", "relay.", "wire.transport.link")
 )
 SLOTS = 1024
 AS_IF_LARGE = (

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from tallyhouse.rounds.leading import offers
-from tallyhouse.rounds.leading.gateways import Session
 from tallyhouse.rounds.leading.pace import Pacer
+from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.seating import offers
 from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
 

@@ -14,8 +14,8 @@ import numpy as np
 
 from tallyhouse.wire import bitmaps, relay, worker
 from tallyhouse.wire.frames import Splitter
-from tallyhouse.wire.link import Link
 from tallyhouse.wire.mesh import RESULT, round_key
+from tallyhouse.wire.transport.link import Link
 from tests.sim.system.seams import here
 
 BITMAP_BYTES = 2  # no simulated round has more seats than these hold

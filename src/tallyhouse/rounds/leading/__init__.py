@@ -2,12 +2,12 @@
 
 Start at `Leader.propose`, which makes one log entry in these steps:
 
-    1. verdicts.py                  gives each new result its outcome
-    2. sessions.py                  finds which gateways lag or are lost, and so which reports to trust
-    3. overload.py                  measures the shard's lag, and sets the rate at which rounds may start
-    4. tending.py                   labels the seats of open rounds (seat_table.py, labels.py), and then seals
-                                    each round (sealing.py) or deals its seats to gateways (offers.py)
-    5. schedule.py, admission.py    start periodic rounds, and those of submitted inputs
+    1. closing/verdicts.py     gives each new result its outcome
+    2. presence/               finds which gateways lag or are lost, and so which reports to trust
+    3. starting/overload.py    measures the shard's lag, and sets the rate at which rounds may start
+    4. tending.py              labels the seats of open rounds (seating/), and then seals each round
+                               (closing/) or deals its seats to gateways (seating/offers.py)
+    5. starting/               starts periodic rounds, and those of submitted inputs
 
 `Leader.applied` tells gateways and clients once that entry has committed. docs/glossary.md defines the terms.
 """

@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterable
 
 from tallyhouse import limits
-from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.presence.gateways import Session
 
 ROOM_BYTES = 4 * limits.MIB  # granted, or reported and not yet decided
 LEAST_GRANT_BYTES = limits.VALUE_BYTES

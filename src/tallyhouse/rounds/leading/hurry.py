@@ -8,7 +8,7 @@ import statistics
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
-from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap

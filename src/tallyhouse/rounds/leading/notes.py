@@ -4,7 +4,7 @@ import math
 from collections import Counter, deque
 
 from tallyhouse import limits
-from tallyhouse.rounds.leading.gateways import Session
+from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Saved

@@ -18,7 +18,7 @@ from msgspec.msgpack import decode, encode
 
 from tallyhouse.model.job import UNDECIDED, JobSpec, Need
 from tallyhouse.model.outcome import FIRST_CODE
-from tallyhouse.rounds.leading.seat_table import SeatTable, Witness
+from tallyhouse.rounds.leading.seating.seat_table import SeatTable, Witness
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps

@@ -4,8 +4,8 @@ import math
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
-from tallyhouse.rounds.leading.allowance import Stopwatch
-from tallyhouse.rounds.leading.gateways import Name
+from tallyhouse.rounds.leading.closing.allowance import Stopwatch
+from tallyhouse.rounds.leading.presence.gateways import Name
 
 
 @dataclass(slots=True)

@@ -264,7 +264,7 @@ class Job(Struct, array_like=True):
 class SeatLog(Struct, array_like=True, gc=False):
     """What a new leader must know of an open round's seats, even if their gateways are lost with the old one.
 
-    Seats are wire.bitmaps. leading/attempts.py says what the sets mean.
+    Seats are wire.bitmaps. leading/seating/attempts.py says what the sets mean.
     """
 
     zones: dict[str, bytes] = {}  # the seats that have been offered, by their workers' zones

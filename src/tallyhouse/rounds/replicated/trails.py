@@ -1,4 +1,4 @@
-"""Keeps what became of each seat, for the rounds that keep their values: see model/seats.py.
+"""Keeps what became of each seat, for the rounds that keep their values: see model/explaining/seats.py.
 
 A round's trail is replaced and never changed, since a snapshot may be reading it.
 """

@@ -11,7 +11,7 @@ from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.replica import anchor
 from tallyhouse.rounds import leading
-from tallyhouse.rounds.leading import verdicts
+from tallyhouse.rounds.leading.closing import verdicts
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot

@@ -3,28 +3,28 @@
 import math
 from unittest.mock import patch
 
-from tallyhouse.gateway import roster
-from tallyhouse.gateway.assignment import Assignment
-from tallyhouse.gateway.benching import Benching
-from tallyhouse.gateway.leases import Cause, Leases
+from tallyhouse.gateway.presence import roster
+from tallyhouse.gateway.presence.leases import Cause, Leases
+from tallyhouse.gateway.seating.assignment import Assignment
+from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds import leading
-from tallyhouse.rounds.leading.attempts import Attempts
-from tallyhouse.rounds.leading.ballots import Ballots
-from tallyhouse.rounds.leading.gateways import NO_SUPPLY, Session
-from tallyhouse.rounds.leading.hearing import Hearing
-from tallyhouse.rounds.leading.offers import Offers
+from tallyhouse.rounds.leading.closing.ballots import Ballots
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
-from tallyhouse.rounds.leading.outages import Outages
-from tallyhouse.rounds.leading.outlook import Outlook
-from tallyhouse.rounds.leading.roll_call import RollCall
-from tallyhouse.rounds.leading.seat_table import SeatTable
-from tallyhouse.rounds.leading.sessions import Sessions
-from tallyhouse.rounds.leading.splits import Splits
+from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
+from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.outages import Outages
+from tallyhouse.rounds.leading.presence.outlook import Outlook
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.presence.splits import Splits
+from tallyhouse.rounds.leading.seating.attempts import Attempts
+from tallyhouse.rounds.leading.seating.offers import Offers
+from tallyhouse.rounds.leading.seating.roll_call import RollCall
+from tallyhouse.rounds.leading.seating.seat_table import SeatTable
+from tallyhouse.rounds.leading.seating.waits import Waits
 from tallyhouse.rounds.leading.tending import Tending
-from tallyhouse.rounds.leading.waits import Waits
 from tests.sim.system.planted.bug import bug
 from tests.sim.system.planted.stories import (
     BRISK,

@@ -4,8 +4,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from tallyhouse.rounds.leading import returners
-from tallyhouse.rounds.leading.offers import Offers
+from tallyhouse.rounds.leading.seating import returners
+from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.worker import dialer
 from tests.sim.system.planted.bug import Story
 from tests.sim.system.workloads import AIMED, WORKLOADS, Workload

@@ -1,0 +1,369 @@
+/* A gateway's work for each relayed worker, task and result. _relays.pyi describes the functions. */
+
+#include "../../wire/boxes.h"
+#include "../../wire/mesh.h"
+#include "../../wire/relay.h"
+#include "../offers.h"
+#include "../tickets.h"
+
+#include <math.h>
+
+#define LINK_WORKERS 4096
+#define FRAME_BYTES (4 << 20)
+#define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
+#define FIELDS_BEFORE_START 4 /* of an Offer, each of them nil, a string or bytes */
+#define LONGEST_TRANSIT_S 0.5
+#define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
+#define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
+
+typedef struct {
+    double transit, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
+    uint64_t held, taken, told_taken;
+    uint16_t connection, top;
+    uint8_t busy;
+} Link;
+typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
+typedef struct { uint32_t serial; uint16_t link, number; } Route;
+
+/* What was read, and the columns that a STATE sets. */
+typedef struct {
+    Buffer *sent;
+    PyObject *blobs;
+    size_t connections;
+    uint16_t *done, *received;
+    uint8_t *leaving, *flags;
+    double *heard, now;
+    int has_news;
+} Intake;
+
+/* These two return what is wrong with a frame, and take nothing of such a frame. */
+static const char *take_state(Intake *intake, Link *link, const Members *members, Header header, const char *payload) {
+    if (header.count > LINK_WORKERS || header.size != sizeof(StateHead) + header.count * sizeof(WorkerState))
+        return "a STATE frame must have one entry for each worker that it counts";
+    StateHead head = *(StateHead *)payload;
+    if (!isfinite(head.stamp) || !(head.within >= 0 && head.within <= LONGEST_PROMISE_S))
+        return "a STATE frame's times are out of range";
+    double took = fmin(fmax(intake->now - head.stamp, 0), LONGEST_TRANSIT_S);
+    link->transit = took < link->transit ? took : link->transit + (took - link->transit) * TRANSIT_GAIN;
+    double sent = fmin(head.stamp, intake->now); /* or a little later */
+    /* An empty report has no news that could be old, and a thawed relay's first stamps are early. */
+    link->promised = (header.count ? sent + link->transit : intake->now) + head.within;
+    link->busy = head.busy != 0;
+    const WorkerState *states = (const WorkerState *)(payload + sizeof head);
+    for (size_t number = 0; number < header.count; number++) {
+        size_t connection = members->connections[number];
+        WorkerState state = states[number];
+        if (!connection || connection >= intake->connections || !(state.flags & WELCOMED)) continue;
+        intake->done[connection] = state.done;
+        intake->received[connection] = state.received;
+        intake->leaving[connection] |= (state.flags & DRAINING) != 0;
+        intake->has_news |= intake->flags[connection] != state.flags;
+        intake->flags[connection] = state.flags;
+        intake->heard[connection] = sent - (double)state.silence / SILENCE_UNITS_PER_S;
+    }
+    return NULL;
+}
+
+static const char *take_rows(Intake *intake, Link *link, const Members *members, Header header, const char *payload) {
+    const Sent *rows = (const Sent *)payload;
+    if (header.count * sizeof(Sent) > header.size) return "a ROWS frame is shorter than its rows";
+    size_t left = header.size - header.count * sizeof(Sent);
+    for (size_t at = 0; at < header.count; at++) {
+        Row row = rows[at].row;
+        if (row.kind < KIND_FLOAT || row.kind > KIND_NOTE || rows[at].sender >= LINK_WORKERS)
+            return "a row's kind or worker is out of range";
+        if (has_blob(row.kind) && row.word > left) return "a ROWS frame is shorter than its blobs";
+        left -= has_blob(row.kind) ? row.word : 0;
+    }
+    if (left) return "a ROWS frame is longer than its blobs";
+    const char *blob = (const char *)(rows + header.count);
+    for (size_t at = 0; at < header.count; at++) {
+        Sent one = {rows[at].row, members->connections[rows[at].sender]};
+        size_t size = has_blob(one.row.kind) ? one.row.word : 0;
+        blob += size;
+        link->taken += size > BULKY_BYTES && one.row.kind < KIND_RETRYING ? size : 0;
+        if (!one.sender) continue;
+        if (has_blob(one.row.kind)) {
+            OWNED copy = PyBytes_FromStringAndSize(blob - size, size);
+            one.row.word = PyList_GET_SIZE(intake->blobs);
+            if (!copy || PyList_Append(intake->blobs, copy)) Py_FatalError("out of memory");
+        }
+        append(intake->sent, &one, sizeof one);
+    }
+    return NULL;
+}
+
+static PyObject *parse(PyObject *module, PyObject *args) {
+    BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(link_at); BORROWED(links); BORROWED(members);
+    BORROWED(done); BORROWED(received); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
+    double now;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*d", &table, &data, &between_frames, &link_at, &links, &members,
+                          &done, &received, &leaving, &flags, &heard, &now))
+        return NULL;
+    size_t connections = COUNT(link_at, uint16_t);
+    REQUIRE(COUNT(done, uint16_t) == connections && received.len == done.len && COUNT(heard, double) == connections);
+    REQUIRE((size_t)leaving.len == connections && (size_t)flags.len == connections);
+    REQUIRE((size_t)between_frames.len == connections && COUNT(members, Members) == COUNT(links, Link));
+    BUFFER(sent); BUFFER(rests);
+    OWNED blobs = PyList_New(0);
+    OWNED others = PyList_New(0);
+    OWNED faults = PyDict_New();
+    if (!blobs || !others || !faults) return NULL;
+    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, now};
+    for (size_t index = 0; index < COUNT(table, Span); index++) {
+        Span span = AT(table, Span, index);
+        REQUIRE(is_within(span, connections, data.len));
+        size_t at = span.start, link = AT(link_at, uint16_t, span.connection);
+        REQUIRE(link < COUNT(links, Link));
+        AT(links, Link, link).arrived = now;
+        if (now > AT(links, Link, link).promised + LATE_S) AT(links, Link, link).arrived_late = now;
+        const char *fault = NULL;
+        Header header;
+        char *payload;
+        int has_notes = 0;
+        while (link && AT(between_frames, uint8_t, span.connection) && !fault &&
+               (payload = next_frame(data, &at, span.stop, FRAME_BYTES, &header))) {
+            if (has_notes && (header.kind == STATE || header.kind == ROWS)) { /* it may name a worker that has just joined */
+                at -= sizeof header + header.size;
+                break;
+            }
+            if (header.kind == STATE)
+                fault = take_state(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
+            else if (header.kind == ROWS)
+                fault = take_rows(&intake, &AT(links, Link, link), &AT(members, Members, link), header, payload);
+            else {
+                OWNED other = Py_BuildValue("IHHy#", span.connection, header.kind, header.count, payload, (Py_ssize_t)header.size);
+                if (!other || PyList_Append(others, other)) return NULL;
+                has_notes = 1;
+            }
+        }
+        if (!fault) add_span(&rests, span.connection, at, span.stop);
+        else if (note_fault(faults, span.connection, fault)) return NULL;
+    }
+    return Py_BuildValue("y#OOy#ON", BYTES(sent), blobs, others, BYTES(rests), faults,
+                         PyBool_FromLong(intake.has_news));
+}
+
+/* Room for a frame's payload at the end of a link's outbox, or NULL with an exception. */
+static char *add_frame(PyObject *outboxes, size_t link, size_t size, uint16_t kind, uint16_t count) {
+    PyObject *outbox = PyList_GetItem(outboxes, link);
+    if (!outbox) return NULL;
+    if (!PyByteArray_Check(outbox)) return PyErr_SetString(PyExc_TypeError, "an outbox is a bytearray"), NULL;
+    Py_ssize_t start = PyByteArray_GET_SIZE(outbox);
+    if (PyByteArray_Resize(outbox, start + sizeof(Header) + size)) return NULL;
+    return mempcpy(PyByteArray_AS_STRING(outbox) + start, &(Header){size, kind, count}, sizeof(Header));
+}
+
+static void write_answers(char *to, uint16_t number, const Outcome *outcomes, size_t count) {
+    for (size_t at = 0; at < count; at++) ((Answer *)to)[at] = (Answer){number, outcomes[at]};
+}
+
+static PyObject *divert(PyObject *module, PyObject *args) {
+    BORROWED(table); BORROWED(data); BORROWED(routes);
+    PyObject *outboxes;
+    if (!PyArg_ParseTuple(args, "y*y*y*O!", &table, &data, &routes, &PyList_Type, &outboxes)) return NULL;
+    BUFFER(direct);
+    for (size_t at = 0; at < COUNT(table, Span); at++) {
+        Span span = AT(table, Span, at);
+        REQUIRE(is_within(span, COUNT(routes, Route), data.len));
+        Route route = AT(routes, Route, span.connection);
+        if (!route.link) {
+            append(&direct, &span, sizeof span);
+            continue;
+        }
+        size_t size = span.stop - span.start;
+        const Header *header = (Header *)((char *)data.buf + span.start);
+        REQUIRE(size >= sizeof *header && size == sizeof *header + header->size);
+        char *to = NULL;
+        if (header->kind == OUTCOMES) {
+            size_t count = header->size / sizeof(Outcome);
+            if (!(to = add_frame(outboxes, route.link, count * sizeof(Answer), ANSWERS, 0))) return NULL;
+            write_answers(to, route.number, (const Outcome *)(header + 1), count);
+        } else if (header->kind != BEAT) {
+            if (!(to = add_frame(outboxes, route.link, sizeof route.serial + size, TELL, route.number))) return NULL;
+            memcpy(mempcpy(to, &route.serial, sizeof route.serial), header, size);
+        }
+    }
+    return Py_BuildValue("y#", BYTES(direct));
+}
+
+/* One link's OFFERS frame, with only the offers that its tasks name. Returns -1 with an exception. */
+static int add_offers(PyObject *outboxes, size_t link, const Offer *offers, LinkTask *tasks, size_t count) {
+    uint16_t places[LINK_OFFERS] = {0}, used[LINK_OFFERS], used_count = 0; /* a place counts from 1 */
+    size_t size = count * sizeof *tasks;
+    for (LinkTask *task = tasks; task < tasks + count; task++) {
+        if (!places[task->offer]) {
+            used[used_count] = task->offer;
+            places[task->offer] = ++used_count;
+            size += sizeof(OfferHead) + offers[task->offer].encoded.size;
+        }
+        task->offer = places[task->offer] - 1;
+    }
+    char *to = add_frame(outboxes, link, size, OFFERS, used_count);
+    if (!to) return -1;
+    for (size_t at = 0; at < used_count; at++) {
+        const Offer *offer = &offers[used[at]];
+        to = mempcpy(to, &(OfferHead){offer->encoded.size, offer->due_ms}, sizeof(OfferHead));
+        to = mempcpy(to, offer->encoded.data, offer->encoded.size);
+    }
+    memcpy(to, tasks, count * sizeof *tasks);
+    return 0;
+}
+
+static PyObject *offer(PyObject *module, PyObject *args) {
+    BORROWED(rows); BORROWED(seeds); BORROWED(routes); BORROWED(links);
+    PyObject *list, *encrypt, *outboxes;
+    if (!PyArg_ParseTuple(args, "y*O!Oy*y*w*O!", &rows, &PyList_Type, &list, &encrypt, &seeds, &routes, &links,
+                          &PyList_Type, &outboxes))
+        return NULL;
+    size_t connections = COUNT(routes, Route), link_count = PyList_GET_SIZE(outboxes), count = COUNT(rows, Given);
+    REQUIRE(COUNT(seeds, Block) == connections && PyList_GET_SIZE(list) <= LINK_OFFERS);
+    REQUIRE(link_count && link_count <= COUNT(links, Link));
+    Offer offers[LINK_OFFERS];
+    if (read_offers(list, offers)) return NULL;
+    /* A counting sort by link, which keeps each worker's tasks together. */
+    BUFFER(places); BUFFER(sorted); BUFFER(blocks); BUFFER(direct);
+    uint32_t *ends = memset(reserve(&places, link_count * sizeof *ends), 0, link_count * sizeof *ends);
+    const Given *given = rows.buf;
+    for (size_t at = 0; at < count; at++) {
+        REQUIRE(given[at].connection < connections && given[at].offer < PyList_GET_SIZE(list));
+        size_t link = AT(routes, Route, given[at].connection).link;
+        REQUIRE(link < link_count);
+        if (link) ends[link]++;
+        else append(&direct, &given[at], sizeof *given);
+    }
+    size_t relayed = 0;
+    for (size_t link = 1; link < link_count; link++) { /* each is its link's start, until the tasks are placed */
+        size_t size = ends[link];
+        ends[link] = relayed;
+        relayed += size;
+    }
+    LinkTask *tasks = (LinkTask *)reserve(&sorted, relayed * sizeof *tasks);
+    Block *block = (Block *)reserve(&blocks, relayed * sizeof *block);
+    blocks.size = relayed * sizeof *block;
+    for (size_t at = 0; at < count; at++) {
+        Route route = AT(routes, Route, given[at].connection);
+        if (!route.link) continue;
+        size_t place = ends[route.link]++;
+        tasks[place] = (LinkTask){route.number, given[at].offer, unsigned_ticket(&offers[given[at].offer], given[at])};
+        block[place] = block_of(tasks[place].ticket, AT(seeds, Block, given[at].connection));
+    }
+    OWNED sealed = encrypted(encrypt, &blocks);
+    if (!sealed) return NULL;
+    for (size_t at = 0; at < relayed; at++) tasks[at].ticket.mac = mac_at(sealed, at, tasks[at].ticket);
+    for (size_t link = 1; link < link_count; link++) {
+        size_t first = ends[link - 1];
+        if (first == ends[link]) continue;
+        if (add_offers(outboxes, link, offers, tasks + first, ends[link] - first)) return NULL;
+        AT(links, Link, link).busy = 1;
+    }
+    return Py_BuildValue("y#", BYTES(direct));
+}
+
+/* An ANSWERS frame from the boxes of one link's workers, unless all are empty. */
+static void add_answers(Buffer *data, const Link *link, const Members *members, Py_buffer boxes, Py_buffer filled) {
+    size_t start = data->size;
+    add_header(data, 0, ANSWERS, 0);
+    for (size_t number = 0; number < Py_MIN(link->top, LINK_WORKERS); number++) {
+        size_t connection = members->connections[number];
+        if (connection >= (size_t)filled.len || !AT(filled, uint8_t, connection) || !connection) continue;
+        size_t count = Py_MIN(AT(filled, uint8_t, connection), BOX_ROWS);
+        write_answers(reserve(data, count * sizeof(Answer)), number, AT(boxes, Box, connection).rows, count);
+        data->size += count * sizeof(Answer);
+        AT(filled, uint8_t, connection) = 0;
+    }
+    if (!(((Header *)(data->data + start))->size = data->size - start - sizeof(Header))) data->size = start;
+}
+
+/* Where a MessagePack nil, string or byte string ends. */
+static uint8_t *past_text(uint8_t *at) {
+    size_t width = *at >= 0xD9 ? 1 << (*at - 0xD9) : *at >= 0xC4 ? 1 << (*at - 0xC4) : 0;
+    size_t size = *at < 0xC0 ? *at & 0x1F : 0;
+    for (size_t place = 1; place <= width; place++) size = size << 8 | at[place];
+    return at + 1 + width + size;
+}
+
+/* Takes from a MessagePack unsigned integer, down to 0. It keeps its width. */
+static void reduce(uint8_t *at, uint64_t by) {
+    size_t width = *at >= 0xCC ? 1 << (*at - 0xCC) : 1;
+    uint64_t value = 0;
+    at += *at >= 0xCC;
+    for (size_t place = 0; place < width; place++) value = value << 8 | at[place];
+    for (value -= Py_MIN(value, by); width--; value >>= 8) at[width] = value;
+}
+
+/* An offer's times count from its arrival, so those that have waited in an outbox are brought forward. */
+static void age_offers(Link *link, PyObject *outbox, double now) {
+    uint32_t waited_ms = (int64_t)(now * 1000) - (int64_t)(link->held_at * 1000);
+    char *at = PyByteArray_AS_STRING(outbox), *end = at + Py_MIN(link->held, (size_t)PyByteArray_GET_SIZE(outbox));
+    for (; at < end; at += sizeof(Header) + ((Header *)at)->size) {
+        OfferHead *head = (OfferHead *)(at + sizeof(Header));
+        for (size_t left = ((Header *)at)->kind == OFFERS ? ((Header *)at)->count : 0; left; left--) {
+            uint8_t *field = (uint8_t *)(head + 1);
+            field += *field == 0xDC ? 3 : 1; /* the array's header */
+            for (size_t before = 0; before < FIELDS_BEFORE_START; before++) field = past_text(field);
+            reduce(field, waited_ms);
+            head->due_ms -= Py_MIN(head->due_ms, waited_ms);
+            head = (OfferHead *)((char *)(head + 1) + head->size);
+        }
+    }
+    link->held = PyByteArray_GET_SIZE(outbox), link->held_at = now;
+}
+
+static PyObject *flush(PyObject *module, PyObject *args) {
+    BORROWED(links); BORROWED(members); BORROWED(boxes); BORROWED(filled);
+    PyObject *outboxes;
+    int prompt;
+    double tick, gather, busy_s, idle_s, allowance_s, spacing_s, now, next = INFINITY;
+    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(dddd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
+                          &tick, &gather, &busy_s, &idle_s, &allowance_s, &spacing_s, &now))
+        return NULL;
+    REQUIRE(COUNT(members, Members) == COUNT(links, Link) && (size_t)PyList_GET_SIZE(outboxes) <= COUNT(links, Link));
+    REQUIRE(COUNT(boxes, Box) == (size_t)filled.len);
+    BUFFER(table); BUFFER(data);
+    for (Py_ssize_t index = 1; index < PyList_GET_SIZE(outboxes); index++) {
+        Link *link = &AT(links, Link, index);
+        PyObject *outbox = PyList_GET_ITEM(outboxes, index);
+        REQUIRE(PyByteArray_Check(outbox));
+        if (!link->connection) continue;
+        double within = link->busy ? busy_s : idle_s;
+        /* A link that has turned idle still has its last promise to keep. One that was idle is written a little
+         * early, so that idle links come to share wake-ups. */
+        link->pulse_by = Py_MIN(link->pulse_by, link->written + within);
+        size_t waiting = PyByteArray_GET_SIZE(outbox), start = data.size;
+        int is_free = now >= link->free_at;
+        int due = (waiting && is_free) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
+        due |= link->taken - link->told_taken >= TELL_TAKEN_BYTES;
+        if (waiting && (due || waiting != link->held)) age_offers(link, outbox, now);
+        if (due || (prompt && is_free)) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
+        if (!due && !is_free && (waiting || prompt)) next = Py_MIN(next, link->free_at);
+        if (due || data.size > start) {
+            link->free_at = fmin(fmax(link->free_at, now - (BURST_WRITES - 1) * spacing_s), now) + spacing_s;
+            link->held = 0;
+            append(&data, PyByteArray_AS_STRING(outbox), PyByteArray_GET_SIZE(outbox));
+            if (PyByteArray_Resize(outbox, 0)) return NULL;
+            add_header(&data, sizeof(Pulse), PULSE, spacing_s * 1000);
+            Pulse pulse = {now, tick - link->transit, gather, within + allowance_s, link->taken};
+            append(&data, &pulse, sizeof pulse);
+            link->told_taken = link->taken;
+            add_span(&table, link->connection, start, data.size);
+            link->written = now;
+            link->pulse_by = now + within;
+        }
+        next = Py_MIN(next, link->pulse_by);
+    }
+    return Py_BuildValue("y#y#d", BYTES(table), BYTES(data), next);
+}
+
+static PyMethodDef functions[] = {
+    {"parse", parse, METH_VARARGS, NULL},
+    {"divert", divert, METH_VARARGS, NULL},
+    {"offer", offer, METH_VARARGS, NULL},
+    {"flush", flush, METH_VARARGS, NULL},
+    {NULL},
+};
+
+PyMODINIT_FUNC PyInit__relays(void) {
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_relays", NULL, -1, functions};
+    return PyModule_Create(&definition);
+}

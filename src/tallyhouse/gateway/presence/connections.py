@@ -1,0 +1,298 @@
+"""Who comes and goes: greeting workers and relays, and ending their connections."""
+
+import functools
+import math
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.presence.inventories import Inventories
+from tallyhouse.gateway.presence.leases import Cause, Leases
+from tallyhouse.gateway.presence.relays import Relays
+from tallyhouse.gateway.presence.roster import Roster, check_hello, check_kind
+from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
+from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
+from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.transport.streams import Streams
+from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
+
+HELLO_S = 5.0
+SILENT_S = 15.0  # after which a connection is closed
+LINK_SILENT_S = 10.0  # the same for a relay, before its workers are closed one by one
+LINK_MOVE_S = 2.0  # for a relay to leave once it is told to
+PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut short
+
+Greeting = tuple[int, int, bytes]  # a connection, and the type and payload of its first frame
+
+_CONNECTED_AGAIN = "this worker has connected again"
+_hello = Decoder(Hello)
+_link_hello = Decoder(LinkHello)
+
+
+class Connections:
+    def __init__(
+        self,
+        node: str,
+        roster: Roster,
+        leases: Leases,
+        outbox: Outbox,
+        relays: Relays,
+        tickets: Tickets,
+        authorize: Callable[[str], object],
+    ) -> None:
+        self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
+        self.inventories = Inventories(roster, self.streams.between_frames)
+        self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
+        self.greeted = 0  # workers, in all
+        self.unwelcomed = 0  # connections that waited as long as a worker does, while this gateway stalled
+        self.shut = ""  # why no worker is let in
+        self.opened_until = math.inf  # the owner sets it: any connection yet to be opened came later
+        self.on_link_closed: Callable[[int], object] = lambda connection: None
+        self.counters: Counter[str] = Counter()
+        self._node, self._roster, self._outbox, self._tickets = node, roster, outbox, tickets
+        self._leases, self._relays, self._authorize = leases, relays, authorize
+        self._nodes: dict[str, str] = {}
+        self._former: dict[str, list[str]] = {}
+        self._strangers: dict[int, float] = {}  # when each connected, until it says hello
+        self._came: dict[int, float] = {}  # and the earliest at which it may have reached this machine
+        self._identities: dict[int, bytes] = {}
+        self._moved_links: dict[int, float] = {}  # when each was told to move
+        self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
+
+    def connect(self, connection: int, now: float) -> None:
+        self.streams.open(connection)
+        self._strangers[connection], self._came[connection] = now, min(now, self.opened_until)
+        if len(self._strangers) > limits.STRANGERS:
+            self.reject(next(iter(self._strangers)), Overloaded("too many connections have sent no hello"))
+
+    def split(self, connection: int, data: bytes) -> list[tuple[int, int, bytes]]:
+        """The frames that these bytes make whole. When too much is held, the oldest part of a frame goes."""
+        frames = self.streams.split(connection, data)
+        while oldest := self.streams.overflow:
+            self.reject(oldest, Overloaded("the gateway holds too many unfinished frames"))
+        return frames
+
+    def joining_since(self, now: float, patience: float = math.inf) -> float:
+        """When the first connection came that may yet bring seats. A worker waits only so long."""
+        return min(self.inventories.oldest_for(patience), self._stranger_since(now - MOST_PATIENCE_S))
+
+    def unlisted_since(self, now: float) -> float:
+        """Likewise, of those that the live count should wait for. A live one soon speaks."""
+        after = now - RECONNECT_S
+        return min(self.inventories.unanswered_since(after), self._stranger_since(after))
+
+    def _stranger_since(self, after: float) -> float:
+        return next((self._came[each] for each, at in self._strangers.items() if at > after), math.inf)
+
+    def greet(self, greetings: list[Greeting], now: float) -> Column:
+        """Returns the connections of the workers that have joined."""
+        arrivals = self._admit(greetings, now)
+        connections = np.array(list(arrivals), np.intp)
+        if not arrivals:
+            return connections
+        came = [min(now, self.opened_until)] * len(arrivals)
+        for place in true_at(~self._relays.is_relayed[connections]).tolist():
+            came[place] = self._came.get(connections.item(place), came[place])
+            self._trust(connections.item(place))
+        for worker, _ in arrivals.values():
+            if (old := self._roster.connection_of.get(worker)) is not None:
+                self._roster.moving[old] = True
+                self.reject(old, Overloaded(_CONNECTED_AGAIN))
+        self.counters.update("reconnected" if hello.identity else "joined" for _, hello in arrivals.values())
+        self._roster.join(arrivals, now)
+        self._leases.grant(connections)
+        self._tickets.seed(connections, self._roster.worker[connections])
+        self.inventories.expect(connections, came, now)
+        self._welcome(list(arrivals), now)
+        self.greeted += len(arrivals)
+        return connections
+
+    def reject(self, connection: int, error: TallyhouseError) -> None:
+        if connection in self.streams:
+            reject = Reject(error=type(error).__name__, message=str(error))
+            self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
+            self.counters["rejected"] += 1
+            self.close(
+                connection, Cause.EXCUSED if isinstance(error, Overloaded | Unavailable) else Cause.OWN
+            )
+            self.drops.append(connection)
+
+    def close(self, connection: int, cause: Cause = Cause.OWN, since: float = math.inf) -> None:
+        """`since` is when a worker's relay was lost, if it was."""
+        if connection not in self.streams:
+            return
+        self.streams.close(connection)
+        self._strangers.pop(connection, None)
+        waited_s = self.opened_until - self._came.pop(connection, math.inf)
+        self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
+        if connection in self._relays.hellos:
+            self._close_link(connection)
+        elif connection in self._roster.hellos:
+            self._close_worker(connection, cause, since)
+        self._identities.pop(connection, None)
+        if self._relays.is_relayed[connection]:
+            self._relays.detach(connection)
+
+    def set_nodes(self, nodes: dict[str, str], former: dict[str, list[str]] | None = None) -> None:
+        """Also drops workers and relays whose tokens are no longer good."""
+        self._former = former or {}
+        if nodes != self._nodes:
+            self._nodes, self._unwelcomed = nodes, list(self._identities)
+            for connection in self._relays.hellos:
+                self._welcome_link(connection)
+        hellos: dict[int, Hello | LinkHello] = {**self._roster.hellos, **self._relays.hellos}
+        refusals = {}
+        for token in {hello.token for hello in hellos.values()}:
+            try:
+                self._authorize(token)
+            except TallyhouseError as error:
+                refusals[token] = error
+        for connection, hello in hellos.items() if refusals else ():
+            if hello.token in refusals:
+                self.reject(connection, refusals[hello.token])
+
+    def move(self, connection: int, nodes: list[str], now: float) -> None:
+        """Send a worker to one of these nodes, or to any other if there are none."""
+        self._outbox.send({connection: frame(MOVE, encode(nodes))}, now)
+        self._roster.leaving[connection] = self._roster.moving[connection] = True
+        if self.shut:
+            self.close(connection)
+            self.drops.append(connection)
+
+    def move_relay(self, connection: int, nodes: list[str], now: float) -> None:
+        """Its workers get no more tasks here, so none is lost with the link."""
+        self._relays.tell(connection, frame(MOVE, encode(nodes)))
+        self._moved_links.setdefault(connection, now)
+        members = self._relays.members(connection)
+        self._roster.leaving[members] = self._roster.moving[members] = True
+
+    def upkeep(self, now: float) -> None:
+        roster = self._roster
+        if self._relays.hellos:
+            self._tend_links(now)
+        if self._unwelcomed:
+            self._welcome([each for each in self._unwelcomed[-200:] if each in self._identities], now)
+            del self._unwelcomed[-200:]
+        silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
+        late = [connection for connection, since in self._strangers.items() if now - since > HELLO_S]
+        for connection in (*late, *true_at(silent).tolist()[:200]):
+            self.reject(connection, Unavailable("nothing was heard for too long"))
+        for connection in true_at(roster.unanswered[: roster.top] > 2 * UNANSWERED_ROWS).tolist():
+            self.reject(connection, Overloaded("too many of this worker's results await outcomes"))
+
+    def _tend_links(self, now: float) -> None:
+        for connection in self._relays.silent_links(now - LINK_SILENT_S):
+            self.reject(connection, Unavailable("nothing was heard for too long"))
+        for connection, told in list(self._moved_links.items()):
+            if now - told > LINK_MOVE_S:
+                self.reject(connection, Unavailable("this relay was asked to move"))
+        for connection in list(self._relays.hellos) if self.shut else ():
+            if not len(self._relays.members(connection)):  # so that no relay switches to it
+                self.reject(connection, Unavailable(self.shut))
+
+    def _admit(self, greetings: list[Greeting], now: float) -> dict[int, tuple[int, Hello]]:
+        """The id and hello of each worker that may join, by connection. A crowd shares tokens and kinds."""
+        arrivals: dict[int, tuple[int, Hello]] = {}  # by worker, until the end
+        authorize, last = functools.cache(self._authorize), None
+        zones: set[str] = set()
+        for connection, kind, payload in greetings:
+            if connection not in self.streams:
+                continue
+            try:
+                if hello := self._read_greeting(connection, kind, payload, now):
+                    if last and (hello.token, hello.handlers, hello.tags) == last:
+                        hello.token, hello.handlers, hello.tags = last
+                    else:
+                        authorize(hello.token)
+                        check_kind(hello)
+                        last = hello.token, hello.handlers, hello.tags
+                    check_hello(hello, zones)
+                    if self.shut:
+                        raise Unavailable(self.shut)
+                    identity = hello.identity or self._tickets.new_identity()
+                    worker = self._tickets.worker_of(identity)
+                    if worker in arrivals:
+                        self.reject(arrivals[worker][0], Overloaded(_CONNECTED_AGAIN))
+                    self._identities[connection], arrivals[worker] = identity, (connection, hello)
+            except TallyhouseError as error:
+                self.reject(connection, error)
+        admitted = self._identities  # which has none that has been rejected since
+        return {number: (worker, hello) for worker, (number, hello) in arrivals.items() if number in admitted}
+
+    def _read_greeting(self, connection: int, kind: int, payload: bytes, now: float) -> Hello | None:
+        """A relay's is dealt with here."""
+        if connection in self._identities or connection in self._relays.hellos:
+            raise ProtocolError("a worker must wait for its welcome")
+        if kind == LINK:
+            self._greet_link(connection, payload, now)
+            return None
+        if kind != HELLO:
+            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
+        try:
+            hello = decode(_hello, payload)
+        except ProtocolError:
+            check_protocol(payload, PROTOCOL)  # which is the better reason, if it applies
+            raise
+        if hello.protocol != PROTOCOL:
+            check_protocol(payload, PROTOCOL)
+        return hello
+
+    def _trust(self, connection: int) -> None:
+        self._strangers.pop(connection, None)
+        self._came.pop(connection, None)
+        self.streams.trust(connection)
+
+    def _greet_link(self, connection: int, payload: bytes, now: float) -> None:
+        check_protocol(payload, RELAY_PROTOCOL)
+        hello = decode(_link_hello, payload)
+        self._authorize(hello.token)
+        if self.shut:
+            raise Unavailable(self.shut)
+        self._relays.open(connection, hello, now)
+        self._trust(connection)
+        self._welcome_link(connection)
+
+    def _close_link(self, connection: int) -> None:
+        members, since = self._relays.members(connection), self._relays.lost_since(connection)
+        self._moved_links.pop(connection, None)
+        self.on_link_closed(connection)
+        self._roster.moving[members] |= self._roster.live[members]  # most likely, the relay has changed link
+        for member in members.tolist():
+            self.close(member, Cause.EXCUSED, since)
+        self._relays.close(connection)
+
+    def _close_worker(self, connection: int, cause: Cause, since: float) -> None:
+        roster = self._roster
+        fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
+        self.counters[fate] += 1
+        if fate == "moved":
+            cause = Cause.EXCUSED
+        elif fate == "drained" and not (
+            roster.busy_slots(np.array([connection]))[0] or roster.unanswered[connection]
+        ):
+            cause = Cause.DEATH
+        self._leases.close(connection, cause, since)
+        self.inventories.close(connection)
+        roster.leave(connection)
+        self._outbox.discard(connection)
+
+    def _welcome_link(self, connection: int) -> None:
+        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
+        self._relays.tell(connection, frame(WELCOME, encode(welcome)))
+
+    def _welcome(self, connections: list[int], now: float) -> None:
+        frames = {}
+        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
+        for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
+            welcome.identity, welcome.worker = self._identities[connection], worker
+            welcome.notes = self._roster.hellos[connection].notes
+            frames[connection] = frame(WELCOME, encode(welcome))
+        self._outbox.send(frames, now)

@@ -1,0 +1,228 @@
+"""How far a gateway can vouch for each worker. Seats and the live count both read it from here.
+
+A worker takes out a lease when it connects, and every seat that it holds names that lease. Nothing is done
+to seats when a worker falls silent, returns, moves or leaves: only the lease's standing changes.
+
+    live     its connection is open, and the detector hears it
+    silent   its connection is open, and the detector does not
+    missed   its relay is behind, so it cannot be judged
+    closed   its connection has ended, for one of the causes below
+
+A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
+gateway only records when and why it closed, and which tasks the worker had acknowledged. The leader times the
+wait. A worker that comes back takes out a new lease, and says which seats it still has.
+"""
+
+import math
+from collections import Counter, deque
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from tallyhouse.gateway.presence.roster import Kind, Roster
+from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
+from tallyhouse.wire.columns import Column, true_at
+
+CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
+NO_LEASE = 0
+KEPT_S = LONGEST_GRACE_S + GATEWAY_SILENT_S  # of a closing. A leader that has not heard by then has lost us.
+
+Leased = TypeVar("Leased", int, Column)
+
+
+class Cause(Enum):
+    DEATH = auto()  # the worker's process has ended
+    SILENCE = auto()  # it had already been judged silent
+    OWN = auto()  # its own connection closed, and it may be dead or reconnecting
+    EXCUSED = auto()  # a gateway or relay sent it away, stalled or was lost
+
+
+GRACED = Cause.OWN, Cause.EXCUSED
+
+
+@dataclass(slots=True)
+class Closing:
+    cause: Cause
+    since: float
+    acknowledged: int  # see `Roster.acknowledged`
+    is_own: bool = False  # the worker's end closed it, even if its silence came first
+    is_draining: bool = False
+
+
+class Mover(NamedTuple):
+    """What the live count needs of a worker that has gone."""
+
+    worker: int
+    heard: float  # its last frame was no older
+    due: float  # at another gateway, if it lives
+
+
+class _Absentee(NamedTuple):
+    until: float
+    kind: Kind
+    mover: Mover
+
+
+class Changes(NamedTuple):
+    regained: set[int]  # the leases whose seats may have begun to be owed, or be owed for longer
+    lost: set[int]  # or ceased to be, or whose workers have begun to drain
+    leases: set[int]  # those with any change, such as in `Roster.able` or on the bench
+
+
+class Leases:
+    def __init__(self, roster: Roster) -> None:
+        size = len(roster.worker)
+        assert size <= 1 << CONNECTION_BITS
+        self.of_connection = np.zeros(size, "i8")
+        self.missed_since = np.full(
+            size, math.inf
+        )  # by connection; finite where the roster's `unsure` is set
+        self.is_behind = np.zeros(size, bool)  # the same workers, and those that have been missed for longer
+        self.closings: dict[int, Closing] = {}  # by lease
+        self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
+        self.excused_since = -math.inf  # the latest start of a grace
+        self.silent_since = -math.inf  # the latest last frame of any worker that has been judged silent
+        self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
+        self._roster = roster
+        self._serial = 0
+        self._just_closed: list[tuple[int, Kind, Mover]] = []  # a lease, and the rest of its _Absentee
+        self._forget_at: deque[tuple[float, int]] = deque()  # each closing
+        self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
+        self._missed_anew: set[int] = set()
+        self._bench_reviews = 0  # that the last review took account of
+        self._reviewed = -math.inf
+        # As of the last review, by connection.
+        self._able = np.zeros(size, bool)
+        self.live = np.full(size, -1)  # its lease, if that is live
+
+    @property
+    def needs_review(self) -> bool:
+        return bool(self._just_closed)
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether a worker has begun to leave since the last review."""
+        return bool((self.able & self._roster.leaving[: self._roster.top]).any())
+
+    def grant(self, connections: Column) -> None:
+        self._serial += 1
+        self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
+
+    def close(self, connection: int, cause: Cause, since: float = math.inf) -> None:
+        """Call it while the worker is still on the roster. `since` is when its relay was lost, if it was."""
+        roster, lease = self._roster, self.of_connection.item(connection)
+        heard = roster.detector.heard.item(connection)
+        is_silent = not (roster.live[connection] or roster.unsure[connection])
+        is_own, is_draining = cause is Cause.OWN, roster.leaving[connection] and not roster.moving[connection]
+        if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
+            cause = Cause.SILENCE
+        since = min(since, self.missed_since.item(connection))
+        self.closings[lease] = Closing(
+            cause, since, roster.acknowledged(connection), is_own, bool(is_draining)
+        )
+        # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
+        earliest = heard - roster.heard_within.item(connection) if roster.ready[connection] else -math.inf
+        mover = Mover(roster.worker.item(connection), earliest, heard + RECONNECT_S)
+        self._just_closed.append((lease, roster.kinds[connection], mover))
+        self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
+        self.is_behind[connection] = False
+
+    def note_lag(self, lost_since: Column | None, now: float) -> None:
+        """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
+        top = slice(self._roster.top)
+        unsure, missed_since = self._roster.unsure[top], self.missed_since[top]
+        self.is_behind[top] = lost_since is not None and np.isfinite(lost_since)
+        if lost_since is None:
+            if unsure.any():
+                unsure[:], missed_since[:] = False, math.inf
+            return
+        unsure[:] = (lost_since > now - KEPT_S) & np.isfinite(lost_since)
+        is_later = unsure & (lost_since > missed_since)
+        self._missed_anew.update(self.of_connection[top][is_later].tolist())
+        missed_since[:] = np.where(unsure, lost_since, math.inf)
+        self.excused_since = float(missed_since.max(where=unsure, initial=self.excused_since))
+
+    def review(self, now: float) -> Changes | None:
+        """Bring standings up to date with the roster."""
+        roster, top = self._roster, slice(self._roster.top)
+        live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
+        able = roster.able()
+        changed = true_at((live != self.live[top]) | (able != self._able[top]))
+        roster.review_benching(now)
+        if self._bench_reviews != roster.benching.reviews:
+            changed = np.union1d(changed, roster.benching.changed_since(self._bench_reviews))
+            self._bench_reviews = roster.benching.reviews
+        self._reviewed = now
+        self._forget_closings(now)
+        closed = self._date_closings(now)
+        missed_anew, self._missed_anew = self._missed_anew, set()
+        if not (len(changed) or closed or missed_anew):
+            return None
+        were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
+        silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
+        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
+        self.silent_since = float(
+            roster.detector.heard[silenced].max(initial=max(self.silent_since, stalled_until))
+        )
+        self.live[top], self._able[top] = live, able
+        in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
+        draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
+        lost = (were_live - are_live | closed | set(live[draining].tolist()) - {-1}) - in_grace
+        regained = are_live - were_live | missed_anew
+        return Changes(regained, lost, were_live | are_live | regained | closed)
+
+    def is_open(self, leases: Column) -> Column:
+        """Which of them belong to a connection that is still open."""
+        is_open: Column = (self.of_connection[connections_of(leases)] == leases) & (leases != NO_LEASE)
+        return is_open
+
+    @property
+    def able(self) -> Column:
+        """`Roster.able`, as of the last review."""
+        return self._able[: self._roster.top]
+
+    def movers(self, now: float) -> list[Mover]:
+        """Those that lately left through the cluster's doing. A slow gateway may not have listed them yet."""
+        movers = [absentee.mover for absentee in self._absentees[Cause.EXCUSED]]
+        movers += [mover for lease, _, mover in self._just_closed if self._cause(lease, now) is Cause.EXCUSED]
+        return [mover for mover in movers if mover.due > now - GATEWAY_SILENT_S and mover.heard > -math.inf]
+
+    def has_any_in_transit(self, now: float) -> bool:
+        return any(mover.due >= now for mover in self.movers(now))
+
+    def _cause(self, lease: int, now: float) -> Cause:
+        cause = self.closings[lease].cause
+        return Cause.EXCUSED if cause is Cause.OWN and now < self.excuse_until else cause
+
+    def _date_closings(self, now: float) -> set[int]:
+        """Returns the leases that have closed since the last review."""
+        closed, self._just_closed = self._just_closed, []
+        for lease, kind, mover in closed:
+            closing = self.closings[lease]
+            closing.since, closing.cause = min(closing.since, now), self._cause(lease, now)
+            if closing.cause is Cause.EXCUSED:
+                self.excused_since = max(self.excused_since, closing.since)
+            is_long_silent = closing.cause is Cause.SILENCE and mover.due < now - KEPT_S
+            if closing.cause in self.absent and not is_long_silent:
+                until = now + (RECONNECT_S if closing.cause is Cause.OWN else KEPT_S)
+                self._absentees[closing.cause].append(_Absentee(until, kind, mover))
+                self.absent[closing.cause][kind] += 1
+            self._forget_at.append((now + KEPT_S, lease))
+        return {lease for lease, *_ in closed}
+
+    def _forget_closings(self, now: float) -> None:
+        while self._forget_at and self._forget_at[0][0] <= now:
+            del self.closings[self._forget_at.popleft()[1]]
+        for cause, queue in self._absentees.items():
+            while queue and queue[0].until <= now:
+                counts, kind = self.absent[cause], queue.popleft().kind
+                counts[kind] -= 1
+                if not counts[kind]:
+                    del counts[kind]
+
+
+def connections_of(leases: Leased) -> Leased:
+    """Of one lease, or of a column of them."""
+    return leases & (1 << CONNECTION_BITS) - 1

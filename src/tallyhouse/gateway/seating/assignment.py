@@ -1,0 +1,367 @@
+"""One round's seats at a gateway: which wait for a worker, and which workers hold the others.
+
+A **hold** is a worker's id, its lease, a seat, the attempt, and the task's number on its connection.
+No hold says whether its worker lives or has the task. Both are read from the lease whenever the round is
+described, so a description is always the whole truth as this gateway knows it.
+
+- A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
+  When it lets the seat go, or its connection closes, the hold only loses its lease.
+- But one whose seat another worker answered first has counted for nothing. It is **unseated**, and may have
+  another.
+- A hold whose connection closed before the task was acknowledged is dropped. If the task did
+  arrive, the worker says so when it connects again.
+- A lease and a seat make at most one hold, however often the worker names it.
+"""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from tallyhouse.gateway.presence.leases import (
+    GRACED,
+    KEPT_S,
+    NO_LEASE,
+    Cause,
+    Closing,
+    Leases,
+    connections_of,
+)
+from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.seating import _holds
+from tallyhouse.model.fairness import Rank
+from tallyhouse.model.job import Need
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
+from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.mesh import Absence, FillSeats, Progress, RoundSeats, Terms
+
+EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
+EXPIRY_SHARE = 0.02  # and by this share of the time until then
+NO_SEAT = -1  # in the hold of a worker that answered through another gateway
+SEAT_BITS = 16
+ALL_SEATS = -1  # as a bitmap
+EARLY_OFFERS = 3  # that an unseated worker may hand back, as they can overtake the end of its last task
+
+
+class Holds(NamedTuple):
+    """Columns of 64-bit numbers."""
+
+    workers: Column
+    leases: Column
+    seats: Column
+    attempts: Column
+    tasks: Column
+
+    def take(self, rows: Column | slice) -> "Holds":
+        return Holds(*(column[rows] for column in self))
+
+
+_NO_HOLDS = Holds(*np.zeros((len(Holds._fields), 0), "i8"))
+
+
+@dataclass(slots=True)
+class _Offers:
+    """Of one attempt: see rounds/leading/seating/attempts.py."""
+
+    sent: Bitmap = 0
+    reached: Bitmap = 0
+    dropped: Bitmap = 0
+    handed_back: Bitmap = 0
+    declined: Bitmap = 0
+    drained: Bitmap = 0
+    # Their workers are silent now. It is not kept, since a gateway that is cut off misjudges them.
+    unheard: Bitmap = 0
+
+    def progress(self, attempt: int) -> Progress:
+        unheard, self.unheard = self.unheard & ~self.reached, 0
+        stages = self.sent, self.reached | unheard, self.dropped, self.handed_back, self.declined, unheard
+        return Progress(attempt, *map(pack, (*stages, self.drained)))
+
+
+Absences = dict[tuple[float, bool, bool], Bitmap]  # by an Absence's time on our clock, excuse and silence
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    shard: int
+    key: int
+    changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
+    terms: Terms | None = None
+    tag: int = 0  # of the epoch in which it was last dealt seats
+    need: Need | None = None  # from its terms, which are dropped at its seal
+    # Likewise: its seats under the need that each has, and by tag if it has a panel.
+    parts: tuple[tuple[Need, Bitmap], ...] = ()
+    panel: dict[str, Need] | None = None
+    zero: float = 0.0  # when the shard's clock began, on ours
+    forget_at: float = 0.0  # unless it is known to be open
+    due: float = math.inf  # on our clock
+    expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
+    may_close_at: float = -math.inf  # going by its job's last rounds
+    offered_at: float = -math.inf  # when a worker was last given a seat
+    is_wide: bool = False  # as of its last description: see news.py, as for the next three
+    described_at: float = -math.inf
+    changes_told: int = 0
+    has_untold_failure: bool = False
+    fills: int = 0
+    rank: Rank | None = None  # while the dispatcher has it
+    is_queued: bool = False  # some seats found no free worker
+    waiting: Bitmap = 0
+    added: Bitmap = 0  # to those, by the last FillSeats
+    withdrawn: Bitmap = 0
+    zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
+    blamed: dict[int, int] = field(default_factory=dict)  # for `Benching.strike_failures`
+    offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
+    loose: list[int] = field(default_factory=list)  # connections of workers whose holds have no live lease
+    holds: Holds = _NO_HOLDS
+    saved: dict[int, bytes] | None = None  # the states of waiting seats
+    _early_offers: dict[int, int] = field(default_factory=dict)  # those left, by unseated worker
+    _later_attempts: dict[int, Bitmap] = field(default_factory=dict)  # the dealt seats past attempt 0
+    _offers: dict[int, _Offers] = field(default_factory=dict)  # by attempt
+    _absences: Absences = field(default_factory=dict)  # of leases that have closed
+    _ended: Bitmap = 0  # see `RoundSeats`
+
+    @property
+    def held(self) -> Bitmap:
+        return bitmaps.of_numbers(self.holds.seats[self.holds.leases != NO_LEASE])
+
+    @property
+    def is_new(self) -> bool:
+        """No seat of it has had a worker here, or an attempt elsewhere."""
+        return not (len(self.holds.seats) or self._offers or self._later_attempts)
+
+    def note_change(self) -> None:
+        self.changed[self.key] = self
+
+    def note_deadline(self, start: float, due: float) -> None:
+        self.due = due
+        self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
+
+    def take_terms(self, terms: Terms) -> None:
+        self.need = terms.need
+        if terms.panel is None:
+            self.parts = ((terms.need, ALL_SEATS),)
+        else:
+            self.panel = {tag: terms.need.of(tag) for tag, _ in terms.panel}
+            self.parts = tuple((self.panel[tag], unpack(seats)) for tag, seats in terms.panel)
+
+    def fill(self, order: FillSeats) -> None:
+        self.fills += 1
+        added, withdrawn = unpack(order.add), unpack(order.withdraw) & self.waiting
+        self.waiting, self.added = self.waiting & ~withdrawn | added, added
+        self.withdrawn = (self.withdrawn | withdrawn) & ~added
+        for attempt, seats in order.attempts:
+            self._later_attempts[attempt] = self._later_attempts.get(attempt, 0) | unpack(seats)
+        if order.saved:
+            self.saved = (self.saved or {}) | dict(order.saved)
+        if order.answered:
+            self._add_answerers(np.frombuffer(order.answered, "<i8"))
+
+    def attempts_of(self, seats: Column) -> Column:
+        """The attempt under which each of these seats was last dealt here."""
+        attempts = np.zeros(len(seats), "i8")
+        for attempt in sorted(self._later_attempts):
+            attempts[bitmaps.contains(self._later_attempts[attempt], seats)] = attempt
+        return attempts
+
+    def add(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
+        """`zones` has the number of each worker's zone."""
+        for attempt, packed in _holds.group(holds.seats, holds.attempts):
+            self._offers_of(attempt).sent |= (seats := unpack(packed))
+            self.waiting &= ~seats
+            self._ended &= ~seats
+            self.zones = {name: held & ~seats for name, held in self.zones.items()}
+        for zone, packed in _holds.group(holds.seats, zones):
+            self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
+        self._append(holds)
+
+    def add_as(self, other: "Assignment", tasks: Column) -> None:
+        """For two new rounds with the same seats: take the same workers as the other has just been given."""
+        self.holds = other.holds._replace(leases=other.holds.leases.copy(), tasks=tasks)
+        self._offers_of(0).sent, self.waiting, self.zones = self.waiting, 0, other.zones.copy()
+        self.note_change()
+
+    def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
+        """As `add`, for holds that it may have already."""
+        if _holds.find_any([self.holds.leases], np.sort(holds.leases)):
+            is_new = ~among(_names(holds), np.sort(_names(self.holds)))
+            holds, zones = holds.take(is_new), zones[is_new]
+        self.add(holds, zones, zone_names)
+
+    def end_hold(self, worker: int, seat: int, has_failed: bool = False) -> None:
+        """The worker no longer owes the seat, and will be given no other."""
+        is_theirs = (self.holds.workers == worker) & (self.holds.seats == seat)
+        if is_theirs.any():
+            self._end_holds(is_theirs)
+        else:
+            self._add_answerers(np.array([worker]))
+        if has_failed and self.is_wide:  # the leader knows of that already
+            self.has_untold_failure = True
+        else:
+            self.note_change()
+
+    def unseat(self, workers: Column, seats: Column) -> None:
+        """Each of these workers, from the seat beside it."""
+        pairs, holds = set(zip(workers.tolist(), seats.tolist(), strict=True)), self.holds
+        is_theirs = among(holds.seats, np.sort(seats))
+        found = zip(holds.workers[is_theirs].tolist(), holds.seats[is_theirs].tolist(), strict=True)
+        is_theirs[true_at(is_theirs)] = [pair in pairs for pair in found]
+        self._end_holds(is_theirs)
+        self.holds = holds.take(~is_theirs)
+        for worker, _ in pairs:
+            self._early_offers.setdefault(worker, EARLY_OFFERS)
+        self.note_change()
+
+    def release(self, worker: int, seat: int, attempt: int, is_leaving: bool, is_declined: bool) -> None:
+        """A worker that is not leaving gives a seat up only because it has another."""
+        if is_declined and self._early_offers.get(worker):
+            self._early_offers[worker] -= 1
+            self.unseat(np.array([worker]), np.array([seat]))
+        else:
+            self.end_hold(worker, seat)
+        offers = self._offers_of(attempt)
+        if is_leaving:
+            offers.drained |= 1 << seat
+        else:
+            offers.handed_back |= 1 << seat
+            offers.declined |= is_declined << seat
+
+    def holders(self, seats: Bitmap, leases: Leases) -> tuple[Column, Column]:
+        """The open connections that hold any of these seats, and the seat of each."""
+        holds = self.holds
+        rows = true_at(bitmaps.contains(seats, holds.seats))
+        rows = rows[leases.is_open(holds.leases.take(rows))]
+        return connections_of(holds.leases[rows]), holds.seats[rows]
+
+    def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
+        """`zero` is when the shard's clock began, on ours."""
+        standings = leases.live, leases.of_connection, leases.is_behind, leases.missed_since
+        arrived = pack(self._offers[0].reached) if 0 in self._offers and len(self._offers) == 1 else b""
+        running, reached, unheard, missed, rows = _holds.sort_out(
+            *self.holds[1:], *standings, roster.given, roster.received, arrived
+        )
+        for attempt, seats in reached.items():
+            self._offers_of(attempt).reached |= unpack(seats)
+        for attempt, seats in unheard.items():
+            self._offers_of(attempt).unheard = unpack(seats)
+        self.loose, self.has_untold_failure = [], False
+        finished = self._keep_ended(self._read_closings(rows, leases, now), roster) if rows else b""
+        if self._absences or self._ended:
+            unheld = ~unpack(running)
+            recent = (
+                (when, seats & unheld) for when, seats in self._absences.items() if when[0] > now - KEPT_S
+            )
+            self._absences, self._ended = (
+                {when: seats for when, seats in recent if seats},
+                self._ended & unheld,
+            )
+        able = roster.unbenched(leases.able, self.need)
+        return RoundSeats(
+            key=self.key,
+            fills=self.fills,
+            waiting=pack(self.waiting),
+            running=running,
+            withdrawn=pack(self.withdrawn),
+            seated=_holds.count_able(self.holds.leases, self.loose, leases.live, able),
+            zones={zone: pack(seats) for zone, seats in self.zones.items() if seats},
+            progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
+            absences=[
+                *(Absence(since - zero, True, bytes(seats), True) for since, seats in missed.items()),
+                *(
+                    Absence(since - zero, is_excused, pack(seats), was_silent=was_silent)
+                    for (since, is_excused, was_silent), seats in self._absences.items()
+                ),
+            ],
+            seated_by_tag=self._seated_by_tag(self.panel, roster, leases, able) if self.panel else None,
+            finished=finished,
+            versatile=self._versatile(self.panel, roster) if self.panel else b"",
+            ended=pack(self._ended),
+        )
+
+    def _end_holds(self, are_ended: Column) -> None:
+        for seat in self.holds.seats[are_ended & (self.holds.leases != NO_LEASE)].tolist():
+            self._ended |= 1 << seat
+        self.holds.leases[are_ended] = NO_LEASE
+
+    def _versatile(self, panel: dict[str, Need], roster: Roster) -> bytes:
+        holds = self.holds.take(self.holds.leases != NO_LEASE)
+        tags = np.sum([roster.matches(need)[connections_of(holds.leases)] for need in panel.values()], axis=0)
+        return bytes(np.column_stack((holds.seats, holds.workers))[tags > 1].astype("<i8").tobytes())
+
+    def _seated_by_tag(
+        self, panel: dict[str, Need], roster: Roster, leases: Leases, able: Column
+    ) -> dict[str, int]:
+        """A worker with several of the tags counts under each, whichever seat it has had."""
+        return {
+            tag: _holds.count_able(self.holds.leases, self.loose, leases.live, able & roster.matches(need))
+            for tag, need in panel.items()
+        }
+
+    def _read_closings(self, rows: list[int], leases: Leases, now: float) -> dict[int, int]:
+        """For holds with no open lease. Returns a row for each worker that has let a seat go."""
+        holds, ended = self.holds, {}
+        workers, held_under = holds.workers.take(rows).tolist(), holds.leases.take(rows).tolist()
+        for row, worker, lease in zip(rows, workers, held_under, strict=True):
+            if lease == NO_LEASE or self._close_hold(
+                row, leases.closings.get(lease) or Closing(Cause.EXCUSED, now, acknowledged=-1)
+            ):
+                ended[worker] = row
+        return ended
+
+    def _keep_ended(self, ended: dict[int, int], roster: Roster) -> bytes:
+        """Of the holds with no lease, keep one for each worker with no other. It still counts as seated.
+
+        Returns the ids of those workers that are here.
+        """
+        holds, here = self.holds, roster.connection_of
+        is_kept = holds.leases != NO_LEASE
+        holders = _holds.leased(holds.workers, holds.leases, np.array(sorted(ended), "i8"))
+        finished = {worker: row for worker, row in ended.items() if worker not in holders}
+        is_kept[list(finished.values())] = True
+        self.loose = [here[worker] for worker in ended if worker in here]
+        if not is_kept.all():
+            self.holds = holds.take(is_kept)
+        return np.array([worker for worker in finished if worker in here], "<i8").tobytes()
+
+    def _close_hold(self, row: int, closing: Closing) -> bool:
+        """Returns whether its worker has had the seat."""
+        holds = self.holds
+        offers, seats = self._offers_of(holds.attempts.item(row)), 1 << holds.seats.item(row)
+        holds.leases[row] = NO_LEASE
+        if closing.cause is Cause.DEATH:
+            self._ended |= seats
+        elif closing.cause in GRACED or closing.is_own:
+            when = closing.since, closing.cause is Cause.EXCUSED, closing.cause is Cause.SILENCE
+            self._absences[when] = self._absences.get(when, 0) | seats
+        if closing.is_draining:
+            offers.drained |= seats
+        if holds.tasks.item(row) <= closing.acknowledged or closing.cause is Cause.DEATH:
+            offers.reached |= seats
+            return True
+        if closing.cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
+            offers.dropped |= seats
+        return False
+
+    def _add_answerers(self, workers: Column) -> None:
+        """Workers that have answered for seats which this gateway may not have given them."""
+        if unknown := sorted(set(workers.tolist()).difference(self.holds.workers.tolist())):
+            rest = (np.full(len(unknown), value) for value in (NO_LEASE, NO_SEAT, 0, 0))
+            self._append(Holds(np.array(unknown), *rest))
+
+    def _append(self, holds: Holds) -> None:
+        if len(self.holds.seats):
+            holds = Holds(*map(np.concatenate, zip(self.holds, holds, strict=True)))
+        self.holds = holds
+        self.note_change()
+
+    def _offers_of(self, attempt: int) -> _Offers:
+        if attempt not in self._offers:
+            self._offers[attempt] = _Offers()
+        return self._offers[attempt]
+
+
+def _names(holds: Holds) -> Column:
+    """One number for each hold's lease and seat."""
+    names: Column = holds.leases << SEAT_BITS | holds.seats
+    return names

@@ -1,0 +1,273 @@
+"""A gateway's seats in all of one shard's rounds, and which of those rounds are due a report.
+
+A round's seats (see assignment.py) do not depend on the gateway having heard of it, since a worker may bring
+one from elsewhere. Only a round that is known to have sealed is passed over.
+
+A relay that switches here brings seats in every open round, and others are about to. Their inventories
+**gather** for a moment, so that each round is changed and described once. Their results go on meanwhile.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+
+from tallyhouse import limits
+from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
+from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.seating.assignment import EXPIRY_S, SEAT_BITS, Assignment, Holds
+from tallyhouse.model.job import DAY
+from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
+from tallyhouse.timers import BEAT_S
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import RESULT, FillSeats, RoundSeats, job_of
+from tallyhouse.wire.worker import DECLINED, HELD
+
+UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
+ACKNOWLEDGED_S = (
+    BEAT_S + 0.15
+)  # by then a live worker has acknowledged a task, so its round is reported again
+GATHER_ROWS = 256  # so many at once are a crowd's
+GATHER_WORKERS = 2500  # on a gateway, where a trickle of returners changes every round in every step
+GATHER_S = 0.15
+CANCELLED_S = 15.0  # after a seal, in which a worker that comes back with one of its tasks is told to stop
+
+
+class SeatAssignments:
+    def __init__(self, shard: int, roster: Roster, leases: Leases) -> None:
+        self.open: set[int] = set()  # the rounds that the shard's leader has said are open
+        self.changed: dict[int, Assignment] = {}
+        self.joining_since = math.inf  # when the first worker came whose seats are still gathering
+        self.has_unseated = False  # some worker, which the dispatcher may have passed over
+        self._gathering_since = math.inf
+        self._shard, self._roster, self._leases = shard, roster, leases
+        self._rounds: dict[int, Assignment] = {}
+        self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
+        self._cancelled: dict[int, float] = {}  # when, by round; the earliest first
+        self._report_again: dict[int, float] = {}  # when, by round; the soonest first
+        self._gathered: dict[int, list[tuple[Column, Column]]] = {}  # by attempt: see `adopt`
+        self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._rounds or self._gathered)
+
+    def __iter__(self) -> Iterator[Assignment]:
+        return iter(self._rounds.values())
+
+    def restart(self, open_rounds: list[int]) -> None:
+        """A new session is told of every round."""
+        for key in sorted(self.open.difference(open_rounds)):
+            self.forget(key)
+        self.open = set(open_rounds)
+        self._last_sealed |= {job_of(key): key for key in sorted(open_rounds)}
+        for key, round_ in self._rounds.items():
+            round_.fills = round_.withdrawn = 0
+            if key not in self.open:
+                round_.waiting = 0
+            round_.note_change()
+
+    def end_epoch(self, is_lost: Callable[[int], bool], now: float) -> list[Assignment]:
+        """Forget the rounds that a recovery lost, and return them. It may have undone any seal too."""
+        self._adopt_gathered(now)
+        lost = [self.forget(key) for key in sorted(self.open | self._rounds.keys()) if is_lost(key)]
+        self.open, self._last_sealed, self._cancelled = set(), {}, {}
+        return list(filter(None, lost))
+
+    def fill(self, order: FillSeats, zero: float) -> Assignment:
+        round_ = self._round(order.key)
+        round_.terms, round_.zero = order.terms or round_.terms, zero
+        round_.fill(order)
+        if terms := order.terms:
+            round_.take_terms(terms)
+            round_.may_close_at = zero + terms.hold
+            self._roster.benching.note_job(job_of(order.key), terms.need, zero + terms.expires)
+            round_.note_deadline(zero + terms.start, zero + terms.due)
+        return round_
+
+    def adopt(self, rows: Column, attempt: int, came: float, now: float) -> None:
+        """RESULT rows from workers' inventories. The word of a HELD is the milliseconds that its task has.
+
+        Those workers came no earlier than `came`. A grace that ends after that must wait for these seats.
+        """
+        self.joining_since = min(self.joining_since, came)
+        if len(rows) >= GATHER_ROWS or len(self._roster.hellos) >= GATHER_WORKERS:
+            self._gathering_since = min(self._gathering_since, now)
+        # By the time that the rows are adopted, their connections' numbers may be other workers'.
+        facts = self._leases.of_connection, self._roster.zone, self._roster.brought
+        senders = np.stack([fact[rows["connection"]] for fact in facts], dtype="i8")
+        self._gathered.setdefault(attempt, []).append((rows, senders))
+        if self._gathering_since == math.inf:
+            self._adopt_gathered(now)
+
+    def _adopt_gathered(self, now: float) -> None:
+        gathered, self._gathered = self._gathered, {}
+        self._gathering_since = self.joining_since = math.inf
+        for attempt, parts in gathered.items():
+            rows = np.frombuffer(b"".join(rows.tobytes() for rows, _ in parts), RESULT)
+            senders = np.concatenate([senders for _, senders in parts], axis=1)
+            if len(kept := self._of_unsealed_rounds(rows)):
+                self._add_holds(rows.take(kept), senders.take(kept, axis=1), attempt, now)
+        later, self._after_gathering = self._after_gathering, []
+        for action in later:
+            action()
+
+    def _add_holds(self, rows: Column, senders: Column, attempt: int, now: float) -> None:
+        leases, zones, brought = senders
+        roster, connections = self._roster, rows["connection"].astype("i8")
+        is_running = rows["kind"] == HELD
+        dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
+        np.maximum.at(roster.busy_until, connections, dues * self._leases.is_open(leases))
+        holds = Holds(
+            workers=rows["worker"].astype("i8"),
+            leases=leases,
+            seats=rows["seat"].astype("i8"),
+            attempts=np.full(len(rows), attempt),
+            tasks=brought,
+        )
+        keys, starts = np.unique(rows["key"], return_index=True)
+        latest = np.maximum.reduceat(dues, starts).tolist()
+        parts = itertools.starmap(slice, itertools.pairwise([*starts.tolist(), len(rows)]))
+        for key, part, due in zip(keys.tolist(), parts, latest, strict=True):
+            round_ = self._round(key)
+            round_.adopt(holds.take(part), zones[part], roster.zones)
+            round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
+            if round_.terms is None and due > now:
+                round_.note_deadline(now, due)
+
+    def release(self, rows: Column, attempt: int, now: float) -> None:
+        """A task that is given up as too old was running at the deadline, and so stays owed."""
+        if self._gathered:
+            self._after_gathering.append(partial(self.release, rows, attempt, now))
+            return
+        roster = self._roster
+        is_leaving = roster.leaving[rows["connection"]] & ~roster.moving[rows["connection"]]
+        named = zip(rows[["key", "worker", "seat", "word"]].tolist(), is_leaving.tolist(), strict=True)
+        for (key, worker, seat, word), leaves in dict(named).items():
+            if (round_ := self._rounds.get(key)) and now < round_.expiring_at:
+                round_.release(worker, seat, attempt, leaves, is_declined=word == DECLINED)
+                self.has_unseated |= bool(round_.waiting)
+
+    def refuse(self, rows: Column, outcomes: Column) -> None:
+        """Results that did not take their seats. Another worker may be given each of them."""
+        if self._gathered:
+            self._after_gathering.append(partial(self.refuse, rows, outcomes))
+            return
+        named = zip(rows[["key", "worker", "seat"]].tolist(), outcomes.tolist(), strict=True)
+        beaten: dict[Assignment, list[tuple[int, int]]] = {}
+        for (key, worker, seat), outcome in dict(named).items():
+            round_ = self._rounds.get(key)
+            if round_ and outcome == Code.SEAT_TAKEN:
+                beaten.setdefault(round_, []).append((worker, seat))
+            elif round_:
+                round_.end_hold(worker, seat, has_failed=outcome <= LAST_FAILURE)
+                connection = self._roster.connection_of.get(worker)
+                if connection and round_.need and outcome <= LAST_FAILURE and outcome not in BLAMELESS:
+                    round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
+        for round_, holds in beaten.items():
+            round_.unseat(*np.array(holds, "i8").T)
+            self.has_unseated = True
+
+    def take_back(self, round_: Assignment, taken: list[tuple[int, int]]) -> tuple[Column, Column]:
+        """Unseats the other workers that hold seats which have their results, each with its answerer.
+
+        Returns those workers' connections, and the seat of each.
+        """
+        holds, (seats, answerers) = round_.holds, np.array(sorted(taken), "i8").T
+        places = np.searchsorted(seats, holds.seats).clip(max=len(seats) - 1)
+        is_other = (seats[places] == holds.seats) & (answerers[places] != holds.workers)
+        others = holds.take(is_other & (holds.leases != NO_LEASE))
+        round_.unseat(others.workers, others.seats)
+        round_.waiting &= ~bitmaps.of_numbers(seats)
+        self.has_unseated = True
+        others = others.take(self._leases.is_open(others.leases))
+        return connections_of(others.leases), others.seats
+
+    def recall(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
+        """Hands these seats back for their workers. Returns those workers' connections, and the seats."""
+        holds = round_.holds
+        held = holds.take(bitmaps.contains(seats, holds.seats) & (holds.leases != NO_LEASE))
+        held = held.take(self._leases.is_open(held.leases))
+        connections = connections_of(held.leases)
+        for connection, worker, seat, attempt in np.c_[
+            connections, held.workers, held.seats, held.attempts
+        ].tolist():
+            round_.release(worker, seat, attempt, is_leaving=False, is_declined=False)
+            if round_.need:
+                round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
+        return connections, held.seats
+
+    def note_cancelled(self, key: int, now: float) -> None:
+        self._cancelled[key] = now
+
+    def of_cancelled_rounds(self, rows: Column) -> Column:
+        keys = self._cancelled.keys() & set(rows["key"].tolist()) if self._cancelled else ()
+        return rows[np.isin(rows["key"], np.array(list(keys), "u8"))] if keys else rows[:0]
+
+    def note_time(self, now: float) -> None:
+        """A leader that loses this gateway must know which tasks had arrived."""
+        if now >= self._gathering_since + GATHER_S:
+            self._adopt_gathered(now)
+        for key, _ in list(itertools.takewhile(lambda item: item[1] <= now, self._report_again.items())):
+            del self._report_again[key]
+            self._rounds[key].note_change()
+
+    def take_changes(self, most: int, zero: float, now: float) -> list[RoundSeats]:
+        rounds = [self.changed.pop(key) for key in list(itertools.islice(self.changed, most))]
+        for round_ in rounds:
+            if now < round_.offered_at + BEAT_S:
+                self._report_again.setdefault(round_.key, now + ACKNOWLEDGED_S)
+        return [round_.describe(self._roster, self._leases, zero, now) for round_ in rounds]
+
+    def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
+        return round_.holders(seats, self._leases)
+
+    def stop_awaiting_slots(self, round_: Assignment, seats: Bitmap, now: float) -> None:
+        """It has sealed, so no input need wait for these seats' workers, unless they have a later task."""
+        connections, _ = self.holders(round_, seats)
+        self._roster.note_stragglers(connections, round_.due)
+        busy_until = self._roster.busy_until
+        busy_until[connections[busy_until.take(connections) < round_.due + EXPIRY_S]] = now
+
+    def get(self, key: int) -> Assignment | None:
+        return self._rounds.get(key)
+
+    def forget(self, key: int) -> Assignment | None:
+        if key in self.open:
+            self.open.remove(key)
+            self._last_sealed[job_of(key)] = max(key, self._last_sealed.get(job_of(key), 0))
+        self.changed.pop(key, None)
+        self._report_again.pop(key, None)
+        if round_ := self._rounds.pop(key, None):
+            round_.waiting, round_.terms, round_.is_wide = 0, None, False
+        return round_
+
+    def tidy(self, now: float) -> None:
+        for key in self._rounds.keys() - self.open:
+            if self._rounds[key].forget_at < now:
+                self.forget(key)
+        old = itertools.takewhile(lambda key: self._cancelled[key] < now - CANCELLED_S, self._cancelled)
+        for key in list(old):
+            del self._cancelled[key]
+        if len(self._last_sealed) > 2 * limits.JOBS:  # most have ended
+            self._last_sealed.clear()
+
+    def _round(self, key: int) -> Assignment:
+        if key not in self._rounds:
+            self._rounds[key] = Assignment(self._shard, key, self.changed)
+        return self._rounds[key]
+
+    def _of_unsealed_rounds(self, rows: Column) -> Column:
+        """Their places, in order of round. Of a connection's rows for one seat, only the last is taken."""
+        keys, rounds = np.unique(rows["key"], return_inverse=True)
+        is_unsealed = [
+            key > self._last_sealed.get(job_of(key), 0) or key in self.open for key in keys.tolist()
+        ]
+        kept = true_at(np.array(is_unsealed, bool)[rounds])[::-1]
+        names = (rounds[kept] << SEAT_BITS | rows["connection"][kept]) << SEAT_BITS | rows["seat"][kept]
+        places: Column = kept[np.unique(names, return_index=True)[1]]
+        return places

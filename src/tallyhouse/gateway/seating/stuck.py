@@ -1,0 +1,86 @@
+"""Promise 3: no input waits for a slot that is held only by a task past its deadline.
+
+`Roster.busy_until` is cheap to keep, but it still has the deadlines of tasks that have ended. So for the few
+workers that stay full and end nothing, it is worked out again from the rounds that are open, leaving out
+the seats that they have answered. Shards are also told how long they have been held: see `Supply.held`.
+"""
+
+from collections.abc import Iterable
+from operator import attrgetter
+
+import numpy as np
+
+from tallyhouse.gateway.presence.leases import Leases, connections_of
+from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.seating.assignment import Assignment
+from tallyhouse.wire.columns import Column, among, true_at
+from tallyhouse.wire.mesh import HELD_S, RESULT
+
+LOOK_S = 0.25
+AMPLE_SLOTS = 64
+FEW_ANSWERS = 4096  # that are kept without a look at whether their rounds have sealed
+
+
+class StuckWorkers:
+    def __init__(self, roster: Roster, leases: Leases) -> None:
+        self._roster, self._leases = roster, leases
+        self._done = np.zeros_like(roster.done)  # as of the last look,
+        self._lease = np.zeros_like(leases.of_connection)  # and under which lease
+        self._moved_at = np.zeros(len(roster.done))  # the look after which each was last not held
+        self._looked = -np.inf
+        self._answers: list[bytes] = []  # RESULT rows
+        self._sift_at = FEW_ANSWERS
+
+    def note_answers(self, rows: list[bytes]) -> None:
+        """A hold outlasts its result, since only the leader knows whether that counts.
+
+        They are not worth sifting while no worker is anywhere near full. One that fills up all the same is
+        taken to owe those seats until their rounds seal.
+        """
+        roster, top = self._roster, slice(self._roster.top)
+        free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
+        if free_slots.min(where=roster.live[top], initial=AMPLE_SLOTS) < AMPLE_SLOTS:
+            self._answers += rows
+
+    def review(self, rounds: Iterable[Assignment], now: float) -> None:
+        """`rounds` are all that are not known to have sealed."""
+        if now < self._looked + LOOK_S:
+            return
+        roster, top = self._roster, slice(self._roster.top)
+        is_still = (roster.done[top] == self._done[top]) & (self._leases.live[top] == self._lease[top])
+        is_held = is_still & ~roster.free(top) & (roster.busy_until[top] > now)
+        self._moved_at[top][~is_held] = max(self._looked, now - HELD_S)
+        roster.held_for[top] = is_held * np.maximum(0, np.frexp((now - self._moved_at[top]) / HELD_S)[1])
+        self._looked, self._done[top], self._lease[top] = now, roster.done[top], self._leases.live[top]
+        is_due = sum(map(len, self._answers)) > self._sift_at * RESULT.itemsize
+        if is_due or is_held.any():
+            timed = [round_ for round_ in rounds if now < round_.due < np.inf]
+            answers = self._sift_answers(timed) if is_due else np.frombuffer(b"".join(self._answers), RESULT)
+            self._shorten(is_held, timed, answers, now)
+
+    def _sift_answers(self, timed: list[Assignment]) -> Column:
+        """An idle worker's `busy_until` starts afresh, so only busy ones' answers to open rounds matter."""
+        rows = np.frombuffer(b"".join(self._answers), RESULT)
+        rows = rows.take(true_at(self._roster.busy_slots(rows["connection"]) > 0))
+        rows = rows.take(true_at(np.isin(rows["key"], np.array([round_.key for round_ in timed], "u8"))))
+        self._answers, self._sift_at = [rows.tobytes()], max(FEW_ANSWERS, 2 * len(rows))
+        return rows
+
+    def _shorten(self, is_held: Column, timed: list[Assignment], answers: Column, now: float) -> None:
+        roster = self._roster
+        if not len(stuck := true_at(is_held)) or not timed:
+            roster.busy_until[stuck] = now
+            return
+        timed.sort(key=attrgetter("key"))
+        keys, dues = np.array([each.key for each in timed], "u8"), np.array([each.due for each in timed])
+        leases = np.concatenate([each.holds.leases for each in timed])
+        places = np.repeat(np.arange(len(timed)), [len(each.holds.leases) for each in timed])
+        rows = true_at(self._leases.is_open(leases) & is_held[connections_of(leases)])
+        connections, places = connections_of(leases[rows]), places[rows]
+        answers = answers.take(true_at(is_held[answers["connection"]]))
+        is_theirs = roster.worker[answers["connection"]] == answers["worker"]
+        answers = answers.take(true_at(is_theirs & among(answers["key"], keys)))
+        answered = np.searchsorted(keys, answers["key"]) * roster.top + answers["connection"]
+        is_owed, latest = ~np.isin(places * roster.top + connections, answered), np.full(roster.top, now)
+        np.maximum.at(latest, connections[is_owed], dues[places[is_owed]])
+        roster.busy_until[stuck] = np.minimum(roster.busy_until[stuck], latest[stuck])

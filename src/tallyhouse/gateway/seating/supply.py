@@ -1,0 +1,243 @@
+"""Counts a gateway's workers and free slots for each need that shards have asked about."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Container, Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from tallyhouse import limits
+from tallyhouse.gateway.presence.leases import Cause, Leases
+from tallyhouse.gateway.presence.roster import Roster, meets
+from tallyhouse.gateway.seating.overlaps import are_several, tags_of
+from tallyhouse.model.job import ANY_VERSION, Need
+from tallyhouse.model.teams import SHARED
+from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import MOST_POOLS, ROOM_DEPTHS, UNHEARD_SPANS_S, Claim, Supply, is_wide
+
+FEW_NEEDS = 8  # whose supply is counted for every report; each tag of a panel is one
+RECOUNT_S = 0.0004  # between counts, for each further need
+CLAIMS_PER_NEED = 8  # on a supply's workers, that cost a gateway and its leader as much as the supply does
+WIDE_BURST_S = 0.1  # of rest that may be saved up, since a quiet gateway counts only now and then
+URGENT_TIMES = 30  # as often, that a wide panel is counted for each reason
+AMPLE_WORKERS = 1000  # for every need, each with a free slot,
+AMPLE_SLOTS = 16  # and with this many on average. No round can lack one before the next count,
+AMPLE_REST_S = 0.1  # which then waits this long
+DEEPEST = ROOM_DEPTHS[-1]
+# A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
+_SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
+
+# For each need: its own supply, and that of each version and each panel's tag that it allows.
+Supplies = dict[Need, dict[Need, Supply]]
+
+
+class SupplyCounter:
+    """A wide panel takes as long to count as hundreds of other needs, so it must not set their pace.
+
+    Wide panels take turns, and after each there is a rest in proportion to its cost. Those that have open
+    rounds, or have gained workers, come round sooner. Meanwhile a count that lacks a worker says so.
+    """
+
+    def __init__(self, roster: Roster, leases: Leases) -> None:
+        self.supplies: Supplies = {}  # the oldest first, since several may count the same workers
+        self._roster, self._leases = roster, leases
+        self._due = self._due_for_gains = self._wide_due = self._ample_until = -math.inf
+        self._wide: dict[Need, float] = {}  # when each was counted
+        self._outdated: dict[Need, float] = {}  # those that have gained workers, each with since when
+        self._bench_reviews = 0  # that `_able` takes account of
+        self._able = np.zeros(len(roster.worker), "u8")  # workers' ids, as of the last count,
+        self._counted_at = -math.inf  # which was then
+
+    def uncounted_since(self, panels: Iterable[Need]) -> float:
+        """Workers that have come since then are missing from one of these counts, so no grace may end."""
+        return min((self._outdated.get(need, math.inf) for need in panels), default=math.inf)
+
+    def is_due(self, is_strained: bool, now: float) -> bool:
+        """A worker that has come does not wait for the rest that narrow panels' tags have earned.
+
+        `is_strained` if some round has lately had most of the workers that it could, or had to wait for any.
+        """
+        if now < self._ample_until and not is_strained and self._roster.last_return < self._counted_at:
+            return False
+        return now >= self._due or (now >= self._due_for_gains and bool(len(self._gained())))
+
+    def hurry(self) -> None:
+        """The needs have changed."""
+        self._due = self._ample_until = -math.inf
+
+    def count(
+        self, needs: Collection[Need], rolls: Container[Need], busy: Container[Need], now: float
+    ) -> None:
+        """`busy` are the panels that have open rounds."""
+        self._wide = {need: at for need, at in self._wide.items() if need in needs}
+        self._outdated = {need: at for need, at in self._outdated.items() if need in needs}
+        self._note_gains()
+        self._counted_at, self._wide_due = now, max(self._wide_due, now - WIDE_BURST_S)
+        for need in self._in_turn(busy, now) if now >= self._wide_due else ():
+            del self._wide[need]
+            self._outdated.pop(need, None)
+            self._wide_due += _rest_s(self.supplies[need])
+            if self._wide_due > now:
+                break
+        due = [need for need in needs if need not in self._wide]
+        kept = {need: self.supplies[need] for need in self._wide}
+        self.supplies = kept | count_supply(self._roster, self._leases, due, now, rolls)
+        self._wide |= {need: now for need in due if is_wide(need)}
+        narrow = sum(1 + len(need.panel) for need in due if not is_wide(need))
+        self._due = now + RECOUNT_S * (narrow - FEW_NEEDS)
+        self._due_for_gains = now + RECOUNT_S * (len(needs) - len(self._wide) - FEW_NEEDS)
+        is_ample = not rolls and all(
+            _is_ample(one) for parts in self.supplies.values() for one in parts.values()
+        )
+        self._ample_until = now + AMPLE_REST_S if is_ample else -math.inf
+        self._roster.forget_needs_but({need for parts in self.supplies.values() for need in parts})
+
+    def _in_turn(self, busy: Container[Need], now: float) -> list[Need]:
+        def urgency(need: Need) -> float:
+            reasons = (need in busy) + (need in self._outdated)
+            return (now - self._wide[need]) * math.pow(URGENT_TIMES, reasons)
+
+        return sorted(self._wide, key=urgency, reverse=True)
+
+    def _gained(self) -> Column:
+        """Able workers, by connection, that have come or may have left the bench since the last count."""
+        roster, top = self._roster, slice(self._roster.top)
+        self._able[roster.benching.changed_since(self._bench_reviews)] = 0
+        self._bench_reviews = roster.benching.reviews
+        return true_at(roster.able() & (roster.worker[top] != self._able[top]))
+
+    def _note_gains(self) -> None:
+        roster, top = self._roster, slice(self._roster.top)
+        gained = self._gained().tolist()
+        self._able[top] = roster.worker[top] * roster.able()
+        kinds = {roster.kinds[connection] for connection in gained} if self._wide else set()
+        for need in self._wide.keys() - self._outdated.keys() if kinds else ():
+            if any(meets(kind, need) and not set(kind.tags).isdisjoint(need.panel) for kind in kinds):
+                self._outdated[need] = self._counted_at
+                parts = self.supplies[need].items()
+                self.supplies[need] = {part: replace(each, is_outdated=True) for part, each in parts}
+
+
+def _is_ample(supply: Supply) -> bool:
+    return AMPLE_WORKERS <= supply.able == supply.free and supply.room[-1] >= AMPLE_SLOTS * supply.able
+
+
+def _rest_s(supplies: dict[Need, Supply]) -> float:
+    return RECOUNT_S * sum(1 + len(each.claims) / CLAIMS_PER_NEED for each in supplies.values())
+
+
+def count_supply(
+    roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[Need] = ()
+) -> Supplies:
+    top = slice(roster.top)
+    free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
+    has_slot = free_slots > 0
+    stalled = ~has_slot & (roster.busy_until[top] < now)
+    overdue = stalled & (roster.straggling_until[top] < now)
+    room = np.maximum(np.minimum(free_slots, DEEPEST), stalled)
+    live, able = roster.live[top], roster.able()
+    moving = roster.moving[top] & live & ~roster.unsure[top]
+
+    silent = true_at(
+        roster.ready[top] & ~(live | roster.unsure[top] | roster.leaving[top] & ~roster.moving[top])
+    )
+    spans = (
+        np.searchsorted(UNHEARD_SPANS_S[:-1], now - roster.detector.heard[silent]) if len(silent) else silent
+    )
+
+    claims = roster.claims.strongest(now)
+    claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
+    soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
+    held_for = roster.held_for[top] * (~has_slot & (roster.busy_until[top] > soonest))
+    has_held = held_for.any()
+
+    def room_of(workers: Column) -> tuple[int, ...]:
+        return tuple((np.bincount(room[workers], minlength=DEEPEST + 1) @ _SEATS_BY_FREE_SLOTS).tolist())
+
+    def held_of(workers: Column) -> tuple[int, ...]:
+        return tuple(np.bincount(held_for[workers])[:0:-1].cumsum()[::-1].tolist())
+
+    def unheard_of(matches: Column, closed: int) -> tuple[int, ...]:
+        first, *rest = np.bincount(spans[matches[silent]], minlength=1).tolist() if len(silent) else [0]
+        return (first + closed, *rest) if first or closed or rest else ()
+
+    def pools_of(need: Need, workers: Column) -> tuple[tuple[int, int, int], ...]:
+        tags = tags_of(roster, [need.of(tag) for tag in need.panel])[workers]
+        if not are_several(tags).any():
+            return ()
+        kinds, pools, sizes = np.unique(tags, return_inverse=True, return_counts=True)
+        free = np.bincount(pools, has_slot[workers]).astype(int)
+        return tuple(zip(kinds.tolist(), sizes.tolist(), free.tolist(), strict=True))[:MOST_POOLS]
+
+    def zones_of(workers: Column) -> bytes:
+        return np.bincount(roster.zone[top][workers]).astype("<u2").tobytes()
+
+    def claims_on(workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
+        """For all claims at once, since a panel has many and each of its tags asks."""
+        shared = claimed[:, workers]
+        rooms = (shared @ _SEATS_BY_FREE_SLOTS[room[workers]].astype("f4")).astype(int).tolist()
+        found = zip(claims, rooms, np.count_nonzero(shared, axis=1).tolist(), strict=True)
+        return tuple((claim, tuple(seats)) for claim, seats, is_shared in found if is_shared)
+
+    def count(need: Need) -> Supply:
+        deadlines = roster.benching.deadlines(need)
+        by_deadline = tuple((deadline, count_within(need.within(deadline))) for deadline in deadlines)
+        return replace(count_within(need), by_deadline=by_deadline)
+
+    def count_within(need: Need) -> Supply:
+        matches = _matches(roster, need)
+        matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
+        absent = {
+            cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
+            for cause, kinds in leases.absent.items()
+        }
+        is_called = bool(rolls) and need.untimed.at(ANY_VERSION) in rolls
+        return Supply(
+            live=int(np.count_nonzero(matching_live)),
+            able=int(np.count_nonzero(matching_able)),
+            free=int(np.count_nonzero(matching_able & has_slot)),
+            unsure=int(np.count_nonzero(matches & moving)) + absent[Cause.OWN],
+            room=room_of(matching_able),
+            given=int(roster.given[top] @ matching_live),
+            excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
+            claims=claims_on(matching_able) if claims else (),
+            roll=roster.worker[top][matching_able].tobytes() if is_called else b"",
+            zones=zones_of(matching_able) if len(roster.zones) > 1 else b"",
+            unheard=unheard_of(matches, absent[Cause.SILENCE]),
+            stalled=int(np.count_nonzero(matching_able & stalled)),
+            overdue=int(np.count_nonzero(matching_able & overdue)),
+            held=held_of(matching_able) if has_held else (),
+            pools=pools_of(need, matching_able) if need.panel else (),
+        )
+
+    def count_by_version(need: Need) -> dict[Need, Supply]:
+        whole = count(need)
+        supply = {need: whole}
+        versions = _versions(roster, leases, need) if need.version == ANY_VERSION else []
+        for version in versions:
+            is_whole = len(versions) == 1 and not roster.benching.needs_review
+            supply[need.at(version)] = whole if is_whole else count(need.at(version))
+        return supply
+
+    supplies = {need: count_by_version(need) for need in needs}
+    for need, supply in supplies.items():
+        for tag in need.panel:
+            supply |= count_by_version(need.of(tag))
+    return supplies
+
+
+def _matches(roster: Roster, need: Need) -> Column:
+    if not need.panel:
+        return roster.matches(need)
+    with_any_tag: Column = np.logical_or.reduce([roster.matches(need.of(tag)) for tag in need.panel])
+    return with_any_tag
+
+
+def _versions(roster: Roster, leases: Leases, need: Need) -> list[str | None]:
+    """The commonest among the workers here, and then those of workers that are reconnecting."""
+    handler, teams = need.handler, (need.team, SHARED)
+    here = sum((roster.versions.get((team, handler), Counter()) for team in teams), Counter()).most_common()
+    absent = (kind for kinds in leases.absent.values() for kind in kinds if kind.team in teams)
+    away = [version for kind in absent for name, version in kind.handlers if name == handler]
+    return list(dict.fromkeys([version for version, _ in here] + away))[: limits.VERSIONS]

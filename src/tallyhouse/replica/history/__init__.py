@@ -1,0 +1,1 @@
+"""A shard's sealed rounds on disk: storing, healing and reading them."""

@@ -1,0 +1,129 @@
+"""Answers a backup's reads, a bounded page at a time. Any replica that is far enough along may."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.msgpack import encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Conflict, Unavailable
+from tallyhouse.replica.history.archive import Archive
+from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.records import input_key, is_input, job_of, may_replace
+from tallyhouse.rounds.replicated.rewind import rewound, unsealed
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.storage.history_file import LAST_SEQ
+from tallyhouse.wire.backup import (
+    ExportHistory,
+    ExportIds,
+    ExportInputs,
+    ExportJobs,
+    HistoryPage,
+    InputPage,
+    JobIds,
+    JobPage,
+)
+from tallyhouse.wire.history import Copy, Record
+from tallyhouse.wire.mesh import round_key
+
+PAGE_JOBS = 256
+PAGE_BYTES = limits.MIB  # passed by at most one job or input
+PAGE_INPUTS = 4096
+READ_PATIENCE_S = 30.0  # one record can have all of a round's values
+BEHIND_S = 0.1  # long enough for the leader's next beat
+
+
+class Exports:
+    def __init__(self, shard: Shard, archive: Archive, applied: Callable[[], int]) -> None:
+        self._shard, self._archive, self._applied = shard, archive, applied
+
+    async def answer(
+        self, call: ExportInputs | ExportJobs | ExportHistory | ExportIds
+    ) -> InputPage | JobPage | HistoryPage | JobIds:
+        if self._applied() < call.index:
+            await asyncio.sleep(BEHIND_S)
+        if self._shard.machine.epoch != call.epoch:
+            raise Conflict(f"shard {call.shard} was recovered by force during the backup; take it again")
+        if self._applied() < call.index:
+            raise Unavailable("this replica is behind")
+        if isinstance(call, ExportHistory):
+            return await self._history(call)
+        if isinstance(call, ExportIds):
+            return JobIds(shard=call.shard, ids=self._ids_above(0))
+        return self._jobs(call) if isinstance(call, ExportJobs) else await self._inputs(call)
+
+    async def _inputs(self, call: ExportInputs) -> InputPage:
+        page, rounds = self._inputs_in_memory(call), self._shard.machine.open
+        shelved = [key for key in page.inputs if key in rounds and rounds[key].shelved_bytes]
+        stored = await self._archive.get([input_key(*divmod(key, 1 << 32)) for key in shelved], True)
+        for key, data in zip(shelved, stored, strict=True):
+            if data is None:
+                raise Unavailable("an overdue round has yet to seal")
+            page.inputs[key] = data
+        return page
+
+    def _inputs_in_memory(self, call: ExportInputs) -> InputPage:
+        """Shelved inputs are empty, and the page has room for them."""
+        machine, inputs, size = self._shard.machine, {}, 0
+        for job_id in sorted(job_id for job_id in machine.jobs if round_key(job_id + 1, 0) > call.after):
+            job = machine.jobs[job_id]
+            first = max(round_key(job_id, job.sealed), call.after) + 1
+            queue = unsealed(machine, job, first - round_key(job_id, 0), PAGE_INPUTS)
+            is_resumed = round_key(job_id, 0) < call.until < round_key(job_id + 1, 0)
+            until = call.until if is_resumed else round_key(job_id, job.opened + len(job.queue))
+            for key, asked in enumerate(queue, first):
+                if key <= until:
+                    inputs[key] = asked.input
+                    size += len(asked.input) + (machine.open[key].shelved_bytes if key in machine.open else 0)
+                    if size > PAGE_BYTES or len(inputs) == PAGE_INPUTS:
+                        return InputPage(shard=call.shard, inputs=inputs, last=key, until=until, done=False)
+        return InputPage(shard=call.shard, inputs=inputs, last=call.after, until=call.until, done=True)
+
+    def _ids_above(self, after: int) -> list[int]:
+        jobs = self._shard.machine.jobs
+        return sorted(id for id, job in jobs.items() if id > after and job.state != "deleted")
+
+    def _jobs(self, call: ExportJobs) -> JobPage:
+        machine = self._shard.machine
+        ids = self._ids_above(call.after)
+        jobs, size, last = [], 0, call.after
+        for last in ids[:PAGE_JOBS]:
+            jobs.append(encode(rewound(machine, machine.jobs[last])))
+            size += len(jobs[-1])
+            if size > PAGE_BYTES:
+                break
+        return JobPage(
+            shard=call.shard,
+            jobs=jobs,
+            format=FORMAT,
+            clock=machine.clock,
+            stood_still=machine.stood_still,
+            keep_names=machine.names.keep,
+            index=self._applied(),
+            last=last,
+            done=len(jobs) == len(ids),
+            inputs_apart=True,
+            seq=machine.seq,
+        )
+
+    async def _history(self, call: ExportHistory) -> HistoryPage:
+        seq, first = self._shard.machine.seq, call.after + 1
+        reply = await self._archive.answer(Copy(((first, LAST_SEQ),)), READ_PATIENCE_S)
+        last = reply.held[0][1] - 1 if reply.held and reply.held[0][0] == first else call.after
+        head = max(seq, reply.head)
+        done = last >= head
+        if last == call.after and not done:
+            raise Unavailable(f"this replica of shard {call.shard} lacks part of its history")
+        rows = [row for row in reply.rows if row.seq <= last and not self._is_deleted(row)]
+        records = [Record(row.seq, row.key, row.body, row.expires) for row in rows if not is_input(row.key)]
+        if call.only_replacements:
+            records = list(filter(may_replace, records))
+        return HistoryPage(
+            shard=call.shard, records=records, last=last, done=done, after=call.after, head=head
+        )
+
+    def _is_deleted(self, record: Record) -> bool:
+        """A deleted job's records stay in the history for a few minutes, and a backup lasts for longer."""
+        machine = self._shard.machine
+        job = machine.jobs.get(job_of(record.key) or 0)
+        return job.state == "deleted" if job else machine.is_orphan(record)

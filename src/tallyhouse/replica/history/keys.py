@@ -1,0 +1,128 @@
+"""Finds what a key has been asked. `questions` then decides whether a submit needs a new round.
+
+A key has a round for each question that it was asked, and one more for each retry. Its record in history
+describes the latest and lists the earlier ones, whose seals say the rest. Going back to an earlier input
+starts no round, so a second record then puts them in their new order. The state machine knows only the rounds
+that are in memory, which is why the leader looks before it logs.
+"""
+
+from msgspec.structs import replace
+
+from tallyhouse import limits, values
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED
+from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
+from tallyhouse.model.seal import SealRecord
+from tallyhouse.replica.history.archive import Archive
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.jobs import input_hash_of
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.records import Asked
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.calls import Submit
+from tallyhouse.wire.mesh import round_key
+
+SAMPLE_ROUNDS = 32
+SAMPLE_BYTES = 2 * limits.MIB
+
+
+async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
+    """The latest round of each label that has one. It misses none that had settled when it was called."""
+    numbers = {label: job.labels[label][0] for label in labels if label in job.labels}
+    unsealed = {label: _unsealed(machine, job, n) for label, n in numbers.items() if not job.has_settled(n)}
+    found = {label: asked for label, asked in unsealed.items() if asked}
+    wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
+    bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
+    stored = {label: body for label, body in zip(wanted, bodies, strict=True) if body is not None}
+    return found | {label: records.label_decoder.decode(body) for label, body in stored.items()}
+
+
+async def all_rounds(
+    machine: Machine, archive: Archive, job: Job, key: str, last: Asked, call: Submit | None = None
+) -> list[Asked]:
+    """A key's rounds, the one that it was last given first. A call helps to read a seal of format 1.
+
+    Those that were withdrawn or have expired are left out. But `last` stays to show the key's current input,
+    and so does one that the key went back to, under the judges of the round that it displaced.
+    """
+    is_expired = last.expires <= archive.clock()
+    is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
+    if is_described and not is_expired and not last.earlier:
+        return [last]
+    if is_expired or is_described:
+        rounds, listed = [replace(last, status="expired") if is_expired else last], last.earlier
+    else:
+        rounds, listed = [], [(last.round, last.input_hash), *last.earlier]
+    unsealed = [n for n, _ in listed if not job.has_settled(n) and n <= job.opened + len(job.queue)]
+    rounds += filter(None, (_unsealed(machine, job, number) for number in unsealed))
+    sealed = [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]
+    wanted = [records.seal_key(job.id, number) for number, _ in sealed]
+    wanted += [records.order_key(job.id, records.key_label(key))] if last.earlier else []
+    bodies = await archive.get(wanted)
+    for (_, input_hash), body in zip(sealed, bodies, strict=False):
+        if body is not None and not (seal := records.seal_decoder.decode(body)).cancelled:
+            rounds += _sealed(job, seal, input_hash, call)
+    order = records.order_decoder.decode(bodies[-1]) if last.earlier and bodies[-1] else []
+    by_number = {asked.round: asked for asked in rounds}
+    displaced = next((by_number[number] for number in order if number in by_number), None)
+    if displaced and displaced.round != order[0] and (current := dict(sealed).get(order[0])):
+        rounds.append(Asked(order[0], current, b"", displaced.version, "expired", displaced.needs))
+    return sorted(rounds, key=lambda asked: _place(asked.round, order))
+
+
+async def sample_graders(archive: Archive, job: Job) -> list[str | None]:
+    """The versions of some grades of keys under the job's needs, from evenly spread rounds."""
+    graders, size = [], 0
+    for number in range(1, job.sealed + 1, job.sealed // SAMPLE_ROUNDS + 1):
+        [body] = await archive.get([records.seal_key(job.id, number)])
+        if body is not None:
+            seal = records.seal_decoder.decode(body)
+            if seal.key and seal.status != "short" and seal.needs in (None, job.spec.need.tags):
+                graders.append(seal.graded_by)
+            if (size := size + len(body)) > SAMPLE_BYTES:
+                break
+    return [version for version in graders if version not in (ANY_VERSION, UNDECIDED)]
+
+
+def _place(number: int, order: list[int]) -> tuple[int, int]:
+    if number in order:
+        return 1, order.index(number)
+    return 0 if number > max(order, default=0) else 2, -number
+
+
+def _unsealed(machine: Machine, job: Job, number: int) -> Asked | None:
+    """None if it was withdrawn. A queued input will run under the job's version and needs at its opening."""
+    if number <= job.opened:
+        round_ = machine.open[round_key(job.id, number)]
+        queued, version, spec = round_.asked, round_.version, round_.spec
+        if is_of_unknown_version(version, round_.question, queued.input_hash, queued.key):
+            version = UNDECIDED
+    else:
+        queued = job.queue[number - job.opened - 1]
+        version, spec = job.spec.version or queued.bound_version, job.spec
+    if queued.is_withdrawn and queued.key is not None:
+        return None
+    input_hash = queued.input_hash or short_hash(queued.input)  # one of format 1 has none
+    return Asked(
+        number, input_hash, queued.request, version, "unsealed", spec.need.tags, earlier=queued.earlier
+    )
+
+
+def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) -> list[Asked]:
+    """It is empty if the seal's version cannot be told."""
+    asked = records.asked_by(seal, input_hash, job.spec)
+    if asked.needs is None:
+        asked.needs = job.spec.need.tags if job.needs_in_format_2 is None else job.needs_in_format_2
+    if is_of_unknown_version(seal.version, seal.question, input_hash, seal.key):
+        asked.version = UNDECIDED
+    if not seal.is_of_format_1:
+        return [asked]
+    return [replace(asked, version=setting or UNDECIDED) for setting in _setting_of(job, seal, asked, call)]
+
+
+def _setting_of(job: Job, seal: SealRecord, asked: Asked, call: Submit | None) -> set[str | None]:
+    """A seal of format 1 has the job's `version` only in a hash, together with the input."""
+    if call is None or input_hash_of(call) != asked.input_hash:
+        return {job.first_spec.version}
+    data = values.canonical(call.input)
+    settings = {job.first_spec.version, job.spec.version}
+    return {each for each in settings if question_in_format_1(data, seal.key, each) == seal.question}

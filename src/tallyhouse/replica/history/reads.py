@@ -1,0 +1,277 @@
+"""Answers readers from a shard's history. Any replica gives what it has; only a leader says what is not.
+
+No answer rests on this replica's state alone, which may lack a deletion or be of an abandoned history.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from time import monotonic
+
+import numpy as np
+from msgspec import Raw
+from msgspec.msgpack import encode
+
+from tallyhouse import limits
+from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.replica.history.archive import Archive
+from tallyhouse.replica.history.confirming import Confirmer
+from tallyhouse.replica.history.recent import RecentSeals
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.storage.history_file import PAGE_ROWS
+from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadSeals, Recall, Seals
+from tallyhouse.wire.mesh import RESULT
+
+PAGE_SEALS = 4096
+PAGE_BYTES = 2 * limits.MIB
+PAGE_NAMES = 20_000
+
+
+class Reads:
+    def __init__(self, shard: Shard, archive: Archive, recent: RecentSeals, confirmer: Confirmer) -> None:
+        self._shard, self._archive, self._recent, self._confirmer = shard, archive, recent, confirmer
+        self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
+        # By epoch and job: how many were short, and the latest of them.
+        self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
+
+    def sealed(self, seals: list[SealRecord]) -> None:
+        for seal in seals:
+            if seal.job_id in self._waiting:
+                self.wake(seal.job_id, [seal])
+            if (
+                seal.status == "short"
+                and not seal.cancelled
+                and (job := self._shard.machine.jobs.get(seal.job_id))
+            ):
+                self._note_short(job.id, job.short, seal.round)
+        if not self._shard.leader:
+            for job_id in list(self._waiting):
+                self.wake(job_id)
+
+    def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
+        for future in self._waiting.pop(job_id, ()):
+            if not future.done():
+                future.set_result(seals or [])
+
+    async def job(self, job_id: int, number: float = math.inf, since: float | None = None) -> Job:
+        """The job, shown to exist at `since` or later. A follower gives it only if that round has settled."""
+        if self._shard.leader:
+            await self._confirmer.leads(since or monotonic())
+        elif (job := self._shard.machine.jobs.get(job_id)) and job.has_settled(number):
+            await self._confirmer.follows(job_id)
+            if self._shard.machine.jobs.get(job_id) is not job:
+                raise NotLeader("this replica has just taken another state")
+        else:
+            raise NotLeader("only the leader knows what this replica lacks")
+        return self._shard.machine.jobs.find(job_id)
+
+    async def seals(self, call: ReadSeals) -> Seals | Raw:
+        if call.after < 0 or call.limit < 1 or not call.wait >= 0:
+            raise Invalid("after and wait may not be negative, and limit must be at least 1")
+        if call.ordered and call.skip:
+            raise Invalid("a read in order can skip no round")
+        arrived, seals = monotonic(), []
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(call.wait, limits.WAIT_S)):
+                while call.wait and self._is_to_come(call):
+                    seals = await self._next(call.job)
+        known = self._shard.machine.jobs.get(call.job)
+        first = ready_rounds(known, call, 1) if known else []
+        since = None if self._is_to_come(call) else arrived
+        job = await self.job(call.job, first[0] if first else math.inf, since)
+        most = min(call.limit, PAGE_SEALS)
+        numbers, is_over = ready_rounds(job, call, most + 1), _is_over(job, call)
+        if numbers == [seal.round for seal in seals] or not numbers:
+            return Seals(seals[: len(numbers)], is_over)
+        bodies = await self._stored(job, numbers[:most])
+        return Raw(encode(([Raw(body) for body in bodies], is_over and len(bodies) == len(numbers))))
+
+    async def latest_short(self, job_id: int) -> int:
+        """History is searched only for one that was sealed before this process began, and only once."""
+        job = await self.job(job_id)
+        shorts, last = job.short, job.sealed + len(job.early)
+        if not shorts:
+            raise NotFound(f"job {job.name!r} has had no short round")
+        known_shorts, number = self._shorts.get((self._shard.machine.epoch, job_id), (0, 0))
+        if known_shorts == shorts:
+            return number
+        for end in range(last, 0, -PAGE_SEALS):
+            statuses = await self._kept_statuses(job_id, max(1, end - PAGE_SEALS + 1), end)
+            if number := max((n for n, status in statuses.items() if status == "short"), default=0):
+                self._note_short(job_id, shorts, number)
+                return number
+            if not statuses:
+                break
+        raise Expired(f"the latest short round of job {job.name!r} has expired")
+
+    async def detail(self, call: ReadDetail) -> Detail:
+        job = await self._job_that_sealed(call)
+        await self._stored(job, [call.round])
+        body = await self._get(records.detail_key(job.id, call.round))
+        if body is None:
+            raise Expired(f"the contributors of round {call.round} of job {job.name!r} have expired")
+        detail = records.detail_decoder.decode(body)
+        if not call.values:
+            detail.values = detail.trail = None
+        if call.names:
+            detail.names = await self._names(sorted(set(detail.workers())))
+        return detail
+
+    async def details(self, call: ReadDetails) -> list[Detail | None]:
+        job = await self.job(call.job, max(call.rounds))
+        for number in call.rounds:
+            _check_settled(job, number)
+        keys = [records.detail_key(job.id, number) for number in call.rounds]
+        bodies = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+        numbers = call.rounds[: len(bodies)]
+        if len(self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock())) < len(numbers):
+            keys = [records.seal_key(job.id, number) for number in numbers]
+            seals = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+            bodies = [seal and body for seal, body in zip(seals, bodies, strict=False)]  # they may outlive it
+        details, workers = list[Detail | None](), list[list[int]]()
+        for body in bodies:
+            details.append(detail := None if body is None else records.detail_decoder.decode(body))
+            workers.append(detail.rows()["worker"].tolist() if detail and call.names else [])
+            if sum(map(len, workers)) > PAGE_NAMES:
+                break
+        names = await self._names(sorted(set().union(*workers)))
+        for detail, some in zip(details, workers, strict=True):
+            if detail:
+                detail.names = {worker: names[worker] for worker in some}
+                detail.values, detail.trail = detail.values if call.values else None, None
+        return details
+
+    async def inputs(self, call: ReadInputs) -> list[bytes | None]:
+        job = await self.job(call.job, max(call.rounds))
+        for number in call.rounds:
+            _check_settled(job, number)
+        if not job.has_kept_inputs:
+            return [None] * len(call.rounds)
+        keys = [records.kept_input_key(job.id, number) for number in call.rounds]
+        return await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
+
+    async def page(self, call: ReadPage) -> bytes:
+        if not 0 <= call.page < 1 << 16:
+            raise Invalid(f"no round has a page {call.page}")
+        job = await self._job_that_sealed(call)
+        body = await self._get(records.page_key(job.id, call.round, call.page))
+        if body is None:
+            raise Expired(f"the values of round {call.round} of job {job.name!r} have expired")
+        return body
+
+    async def recall(self, call: Recall) -> bytes:
+        if not self._shard.leader and self._shard.machine.epoch < call.epoch:
+            raise NotLeader("this replica has yet to hear of a recovery")
+        rows = np.frombuffer(call.rows, RESULT)
+        outcomes = np.zeros(len(rows), "<u4")
+        for key in np.unique(rows["key"]).tolist():
+            job_id, number = divmod(key, 1 << 32)
+            job = self._shard.machine.jobs.get(job_id)
+            if job is None:
+                await self._confirmer.leads(monotonic())
+            elif job.retired < number or key in self._shard.machine.rounds:
+                raise NotLeader("this replica is behind")
+            stored = await self._archive.get(
+                [records.detail_key(job_id, number), records.ledger_key(job_id, number)]
+            )
+            picked = rows["key"] == key
+            outcomes[picked] = records.recall(
+                number, stored[0], stored[1], rows[picked], self._archive.clock()
+            )
+        return outcomes.tobytes()
+
+    def _is_to_come(self, call: ReadSeals) -> bool:
+        job = self._shard.machine.jobs.get(call.job)
+        if job is None or job.state == "deleted":
+            return False
+        return not ready_rounds(job, call, 1) and not _is_over(job, call)
+
+    def _note_short(self, job_id: int, shorts: int, number: int) -> None:
+        if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
+            self._shorts.clear()
+        name = self._shard.machine.epoch, job_id
+        self._shorts[name] = shorts, max(number, self._shorts.get(name, (0, 0))[1])
+
+    async def _kept_statuses(self, job_id: int, first: int, last: int) -> dict[int, str]:
+        statuses: dict[int, str] = {}
+        end = records.seal_key(job_id, last + 1)
+        while found := await self._archive.scan(records.seal_key(job_id, first), end, PAGE_SEALS, PAGE_BYTES):
+            seals = [records.seal_decoder.decode(body) for _, body in found]
+            statuses |= {seal.round: "cancelled" if seal.cancelled else seal.status for seal in seals}
+            first = seals[-1].round + 1
+        return statuses
+
+    async def _job_that_sealed(self, call: ReadDetail | ReadPage) -> Job:
+        job = await self.job(call.job, call.round)
+        _check_settled(job, call.round)
+        return job
+
+    async def _next(self, job_id: int) -> list[SealRecord]:
+        if not self._shard.leader:
+            raise NotLeader("only the leader knows of the next seal")
+        future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
+        waiting = self._waiting.setdefault(job_id, set())
+        waiting.add(future)
+        try:
+            return await future
+        finally:
+            waiting.discard(future)
+            if not waiting and self._waiting.get(job_id) is waiting:
+                del self._waiting[job_id]
+
+    async def _stored(self, job: Job, numbers: list[int]) -> list[bytes]:
+        """The seals of the first of these rounds, and at least one."""
+        if bodies := self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock()):
+            return bodies
+        first, keys = numbers[0], [records.seal_key(job.id, number) for number in numbers[:PAGE_ROWS]]
+        found = await self._archive.get_first(keys, PAGE_BYTES, must_exist=False) if len(keys) > 1 else []
+        if bodies := list(filter(None, itertools.takewhile(bool, found))):
+            return bodies
+        if (body := await self._get(keys[0])) is not None:
+            return [body]
+        kept = await self._archive.scan(keys[0], records.seal_key(job.id, job.sealed + 1), 1, PAGE_BYTES)
+        oldest = records.seal_decoder.decode(kept[0][1]).round if kept else max(first, job.sealed) + 1
+        raise Expired(f"round {first} of job {job.name!r} has expired; the oldest round kept is {oldest}")
+
+    async def _get(self, key: bytes) -> bytes | None:
+        [body] = await self._archive.get([key], must_exist=True)
+        return body
+
+    async def _names(self, workers: list[int]) -> dict[int, str]:
+        known = self._shard.machine.names
+        names = {worker: known.get(worker) for worker in workers}
+        old = [worker for worker, (_, until) in names.items() if not until]
+        stored = await self._archive.get([records.name_key(worker) for worker in old]) if old else []
+        found = {worker: body.decode() for worker, body in zip(old, stored, strict=True) if body is not None}
+        return {worker: name for worker, (name, _) in names.items()} | found
+
+
+def _check_settled(job: Job, number: int) -> None:
+    if number < 1 or not job.has_settled(number):
+        raise NotFound(f"job {job.name!r} has not sealed round {number}")
+
+
+def ready_rounds(job: Job, call: ReadSeals, most: int) -> list[int]:
+    """The first rounds that the call could be given now."""
+    last = job.sealed + (0 if call.ordered else len(job.early))
+    last = last if call.until is None else min(last, call.until)
+    if not call.skip and (last <= job.sealed or call.after + most <= job.sealed):
+        return list(range(call.after + 1, min(last, call.after + most) + 1))
+    skipped = np.unpackbits(np.frombuffer(call.skip, "u1"), bitorder="little")
+    if call.after + len(skipped) + most <= job.sealed:
+        last = min(last, call.after + len(skipped) + most)
+    is_ready = np.ones(max(0, last - call.after), "u1")
+    early = job.early[max(0, call.after - job.sealed) : max(0, last - job.sealed)]
+    is_ready[len(is_ready) - len(early) :] = early
+    is_ready[: len(skipped)] &= ~skipped[: len(is_ready)]
+    numbers: list[int] = (np.flatnonzero(is_ready)[:most] + call.after + 1).tolist()
+    return numbers
+
+
+def _is_over(job: Job, call: ReadSeals) -> bool:
+    """Whether no round after the call's is still to come."""
+    return job.ended and max(call.after, job.sealed) >= job.opened

@@ -1,0 +1,1 @@
+"""How a round seals: each result's outcome, the closing rule, and the combined value."""

@@ -1,0 +1,390 @@
+/* Decides each result's outcome, an origin round at a time. It changes no round.
+ *
+ * verdict_rules.py is the definition of all that this does, and has a function of the same name for each rule. */
+
+#include "../../replicated/runs.h"
+#include <math.h>
+
+#define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
+#define GOOD_BLOBS 8
+#define FILTER_BITS 13
+
+typedef struct {
+    const char *data; /* NULL if there is none */
+    uint32_t size;
+} Blob;
+
+/* Blobs that one origin's judge has passed. Votes repeat a few, which then need no object each. */
+typedef struct {
+    Blob blobs[GOOD_BLOBS];
+    size_t count;
+} Good;
+
+typedef struct {
+    const Result *result;
+    Blob blob;
+    uint32_t *outcome; /* in the reply to its gateway */
+    bool is_new;       /* not decided by an earlier entry, and ours to decide */
+} Item;
+
+typedef struct {
+    PyObject *sheets, *sealing, *known, *route, *judge, *errors;
+    double clock;
+    char *end;        /* of the runs written so far */
+    uint64_t target;  /* the round that took the last receipt, */
+    Load fresh, late; /* and what it would hold after this entry */
+} Batch;
+
+static PyTypeObject *sheet_type;
+
+static uint32_t as_outcome(PyObject *answer) {
+    uint32_t outcome = answer ? PyLong_AsUnsignedLongMask(answer) : MALFORMED;
+    Py_XDECREF(answer);
+    return outcome;
+}
+
+static size_t blob_bytes(const Item *item) {
+    return item->result->kind == KIND_BLOB ? item->blob.size : 0;
+}
+
+static uint32_t judge(const Batch *batch, const RoundResults *sheet, const Item *item, Good *good) {
+    Blob blob = item->blob;
+    for (const Blob *known = good->blobs; known < good->blobs + good->count; known++)
+        if (known->size == blob.size && !memcmp(known->data, blob.data, blob.size))
+            return 0;
+    OWNED value = PyBytes_FromStringAndSize(blob.data, blob.size);
+    if (!value)
+        return MALFORMED;
+    bool passed = PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, value);
+    unsigned long long origin = item->result->origin;
+    uint32_t fault = passed ? 0 : as_outcome(PyObject_CallFunction(batch->judge, "KO", origin, value));
+    if (!fault && good->count < GOOD_BLOBS)
+        good->blobs[good->count++] = blob;
+    return fault;
+}
+
+/* Why the value fails its seat, or 0. */
+static uint32_t fault_of(const Batch *batch, const RoundResults *sheet, const Item *item, Good *good) {
+    const Result *result = item->result;
+    if (result->kind == KIND_FLOAT || result->kind == KIND_INT) {
+        union { uint64_t bits; int64_t whole; double real; } word = {result->word};
+        double number = result->kind == KIND_INT ? (double)word.whole : word.real;
+        if ((number >= sheet->low && number <= sheet->high) || sheet->high == INFINITY)
+            return 0;
+        return isnan(sheet->low) ? WRONG_TYPE : isfinite(number) ? OUT_OF_RANGE : NOT_FINITE;
+    }
+    if (!item->blob.data)
+        return MALFORMED;
+    if (result->kind != KIND_BLOB)
+        return result->kind == KIND_ERROR ? HANDLER_ERROR : ABSTAINED;
+    return judge(batch, sheet, item, good);
+}
+
+/* What this worker was told about this seat before, or 0. */
+static uint32_t told_before(const RoundResults *sheet, const Result *result) {
+    const SeatOutcome *cell = cells_of(sheet) + result->seat;
+    if (!cell->outcome || cell->worker == result->worker)
+        return cell->outcome;
+    PyObject *pair = Py_BuildValue("(IK)", result->seat, (unsigned long long)result->worker);
+    PyObject *told = pair ? PyDict_GetItemWithError(sheet->others, pair) : NULL;
+    Py_XDECREF(pair);
+    return told ? as_outcome(Py_NewRef(told)) : 0;
+}
+
+/* A resend gets its first outcome, whatever it would get now. A seat counts once, and is logged once an entry. */
+static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, Item *items, size_t count) {
+    Good good = {0};
+    uint8_t seen[MAX_SEATS / 8 + 1];
+    memset(seen, 0, sheet->fanout / 8 + 1);
+    for (Item *item = items; item < items + count; item++)
+        if (item->result->seat < sheet->fanout)
+            __builtin_prefetch(cells_of(sheet) + item->result->seat);
+    for (Item *item = items; item < items + count && !PyErr_Occurred(); item++) {
+        uint32_t seat = item->result->seat, outcome, told;
+        if (seat >= sheet->fanout) {
+            outcome = NOT_OFFERED;
+        } else if ((told = told_before(sheet, item->result))) {
+            outcome = told;
+        } else if (goes == AGAIN || seen[seat / 8] >> seat % 8 & 1) {
+            outcome = AGAIN;
+        } else {
+            seen[seat / 8] |= 1 << seat % 8;
+            item->is_new = true;
+            if (!(outcome = fault_of(batch, sheet, item, &good)))
+                outcome = goes;
+            if ((is_receipt(outcome) || outcome == WAIT) && is_receipt(cells_of(sheet)[seat].outcome))
+                outcome = SEAT_TAKEN;
+        }
+        *item->outcome = outcome;
+    }
+}
+
+static bool would_count(const Item *item) { return item->is_new && is_receipt(*item->outcome); }
+
+static uint64_t hash_of(uint64_t worker, int bits) { return worker * 0x9E3779B97F4A7C15u >> (64 - bits); }
+
+/* A worker's place in an open-addressed table of items. */
+static Item **place_of(Item **table, int bits, uint64_t worker) {
+    size_t at = hash_of(worker, bits);
+    while (table[at] && table[at]->result->worker != worker)
+        at = (at + 1) & (((size_t)1 << bits) - 1);
+    return table + at;
+}
+
+/* A worker counts once for an origin, however many of its seats it was offered. Every seat is looked at, and
+ * `may_be_here` lets nearly all be passed over by a branch that the processor predicts. */
+static void check_workers(const RoundResults *sheet, Item *items, size_t count) {
+    int bits = 8;
+    while ((size_t)1 << bits < 8 * count)
+        bits++;
+    Item **table = PyMem_Calloc((size_t)1 << bits, sizeof(Item *));
+    if (!table) {
+        PyErr_NoMemory();
+        return;
+    }
+    bool any = false, may_be_here[1 << FILTER_BITS] = {0};
+    for (Item *item = items; item < items + count; item++) {
+        if (!would_count(item))
+            continue;
+        Item **place = place_of(table, bits, item->result->worker);
+        if (*place)
+            *item->outcome = AGAIN;
+        else
+            *place = item, any = may_be_here[hash_of(item->result->worker, FILTER_BITS)] = true;
+    }
+    for (const SeatOutcome *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
+        if (!may_be_here[hash_of(cell->worker, FILTER_BITS)])
+            continue;
+        Item *item = *place_of(table, bits, cell->worker);
+        if (item && is_receipt(cell->outcome))
+            *item->outcome = SECOND_SEAT;
+    }
+    PyMem_Free(table);
+}
+
+/* Late work has room of its own, half as large, so that it takes none from fresh work. */
+static bool has_room(const RoundResults *target, Load load, size_t more_bytes, bool late) {
+    if (late && load.count >= target->late_room)
+        return false;
+    Py_ssize_t share = late ? 2 : 1, size = load.blob_bytes + more_bytes;
+    if (size * share > target->blob_room)
+        return false;
+    return !target->growth || (size + (load.count + 1) * target->growth) * share <= target->result_room;
+}
+
+static void check_room(Batch *batch, uint64_t origin, uint32_t receipt, Item *items, size_t count) {
+    uint64_t key = target_of(origin, receipt);
+    const RoundResults *target = (RoundResults *)lookup(batch->sheets, key, sheet_type);
+    if (!target || target->sealed) {
+        PyErr_SetString(PyExc_ValueError, "results were routed to a round that is not open");
+        return;
+    }
+    if (batch->target != key)
+        batch->target = key, batch->fresh = target->fresh, batch->late = target->late;
+    bool late = key != origin;
+    Load *load = late ? &batch->late : &batch->fresh;
+    for (Item *item = items; item < items + count; item++) {
+        if (!would_count(item))
+            continue;
+        if (has_room(target, *load, blob_bytes(item), late)) {
+            load->count++;
+            load->blob_bytes += blob_bytes(item);
+        } else {
+            *item->outcome = late ? LATE_SHARE : ROUND_FULL;
+        }
+    }
+}
+
+static bool is_logged(const Item *item) { return item->is_new && *item->outcome < UNKNOWN; }
+
+/* Writes one run of all the items that share the first one's outcome, and marks them as done. */
+static void write_run(Batch *batch, Item *items, size_t count, uint8_t arrival_bin) {
+    Run *run = (Run *)batch->end;
+    *run = (Run){items->result->origin, *items->outcome, .arrival_bin = arrival_bin};
+    bool kept = is_receipt(run->outcome);
+    Row *rows = (Row *)(run + 1);
+    for (Item *item = items; item < items + count; item++) {
+        const Result *result = item->result;
+        uint64_t word = item->blob.data ? blob_bytes(item) : result->word;
+        if (item->is_new && *item->outcome == run->outcome)
+            rows[run->count++] = (Row){result->worker, kept ? word : 0, result->seat, kept ? result->kind : 0};
+    }
+    char *blobs = (char *)(rows + run->count);
+    for (Item *item = items; item < items + count; item++) {
+        if (!item->is_new || *item->outcome != run->outcome)
+            continue;
+        item->is_new = false;
+        if (kept && item->blob.data) {
+            memcpy(blobs + run->blob_bytes, item->blob.data, blob_bytes(item));
+            run->blob_bytes += blob_bytes(item);
+        }
+    }
+    batch->end += run_bytes(run);
+}
+
+/* An error's text, or an invalid value. A number is given as MessagePack, like any other value. */
+static Blob sample_of(const Item *item, char number[9]) {
+    uint16_t kind = item->result->kind;
+    bool is_invalid = *item->outcome >= WRONG_TYPE && *item->outcome <= NOT_A_CHOICE;
+    if (!is_logged(item) || !(is_invalid || kind > KIND_BLOB))
+        return (Blob){0};
+    if (kind >= KIND_BLOB)
+        return item->blob;
+    uint64_t big_endian = __builtin_bswap64(item->result->word);
+    number[0] = kind == KIND_FLOAT ? 0xCB : 0xD3;
+    memcpy(number + 1, &big_endian, sizeof big_endian);
+    return (Blob){number, 9};
+}
+
+static void error_samples(Batch *batch, const Item *items, size_t count) {
+    int left = ERRORS_LOOKED_AT;
+    for (const Item *item = items; item < items + count && left && !PyErr_Occurred(); item++) {
+        char number[9];
+        Blob sample = sample_of(item, number);
+        if (!sample.size)
+            continue;
+        unsigned long long key = item->result->origin;
+        append_new(batch->errors, Py_BuildValue("(KIy#)", key, *item->outcome, sample.data, (Py_ssize_t)sample.size));
+        left--;
+    }
+}
+
+/* Where a good result goes whose origin is not open. */
+static uint32_t route(const Batch *batch, const RoundResults *sheet, uint64_t origin) {
+    if (sheet && batch->clock > sheet->expires)
+        return TOO_OLD;
+    PyObject *of_job = sheet ? lookup(batch->known, origin >> 32, &PyDict_Type) : NULL;
+    PyObject *known = of_job ? lookup(of_job, origin, &PyLong_Type) : NULL;
+    if (known || PyErr_Occurred())
+        return as_outcome(Py_XNewRef(known));
+    return as_outcome(PyObject_CallFunction(batch->route, "K", (unsigned long long)origin));
+}
+
+/* A round that is being sealed holds all that it ever will. */
+static bool is_being_sealed(const Batch *batch, uint64_t key) {
+    OWNED boxed = PySet_GET_SIZE(batch->sealing) ? PyLong_FromUnsignedLongLong(key) : NULL;
+    return boxed && PySet_Contains(batch->sealing, boxed) > 0;
+}
+
+/* Starts from where the origin's results would go, and takes away what may not go there. */
+static void decide_origin(Batch *batch, uint64_t origin, Item *items, size_t count) {
+    RoundResults *sheet = (RoundResults *)Py_XNewRef(lookup(batch->sheets, origin, sheet_type));
+    uint32_t goes = sheet && !sheet->sealed ? origin : route(batch, sheet, origin);
+    if (is_receipt(goes) && is_being_sealed(batch, target_of(origin, goes)))
+        goes = AGAIN;
+    for (size_t i = 0; i < count; i++)
+        *items[i].outcome = goes;
+    if (!sheet)
+        return;
+    check_seats(batch, sheet, goes, items, count);
+    if (is_receipt(goes) && !PyErr_Occurred())
+        check_workers(sheet, items, count);
+    if (is_receipt(goes) && !PyErr_Occurred())
+        check_room(batch, origin, goes, items, count);
+    if (!sheet->sealed)
+        error_samples(batch, items, count);
+    double bin = (batch->clock - sheet->started) / sheet->deadline * ARRIVAL_BINS;
+    for (size_t i = 0; i < count; i++)
+        if (is_logged(items + i))
+            write_run(batch, items + i, count - i, bin > 0 ? fmin(bin, ARRIVAL_BINS - 1) : 0);
+    Py_DECREF(sheet);
+}
+
+/* The items of a MessagePack array of binaries, as far as it is well formed. */
+static void list_blobs(const uint8_t *at, const uint8_t *end, Buffer *blobs) {
+    blobs->size = 0;
+    if (at == end)
+        return;
+    Py_ssize_t head = *at == 0xDC ? 3 : *at == 0xDD ? 5 : 1;
+    for (at += Py_MIN(head, end - at); at < end && *at >= 0xC4 && *at <= 0xC6;) {
+        Py_ssize_t width = 1 << (*at++ - 0xC4), size = 0;
+        if (end - at < width)
+            return;
+        while (width--)
+            size = size << 8 | *at++;
+        if (end - at < size)
+            return;
+        append(blobs, &(Blob){(const char *)at, size}, sizeof(Blob));
+        at += size;
+    }
+}
+
+/* Lists the reports' results, and makes room for their outcomes. */
+static int list_items(PyObject *reports, Buffer *items, PyObject *replies) {
+    BUFFER(blobs);
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
+        PyObject *results, *array, *reply;
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(reports, i), "SS", &results, &array))
+            return -1;
+        size_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
+        if (append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
+            return -1;
+        const uint8_t *start = (uint8_t *)PyBytes_AS_STRING(array);
+        list_blobs(start, start + PyBytes_GET_SIZE(array), &blobs);
+        Item *item = (Item *)reserve(items, rows * sizeof(Item));
+        items->size += rows * sizeof(Item);
+        for (size_t k = 0; k < rows; k++) {
+            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
+            bool has_blob = result->kind >= KIND_BLOB && result->word < blobs.size / sizeof(Blob);
+            Blob blob = has_blob ? ((Blob *)blobs.data)[result->word] : (Blob){0};
+            item[k] = (Item){result, blob, (uint32_t *)PyBytes_AS_STRING(reply) + k};
+        }
+    }
+    return 0;
+}
+
+/* Origins go from the newest down. So a round takes its fresh results first, and then all its late ones. */
+static PyObject *decide_all(Batch *batch, const Item *listed, size_t count) {
+    BUFFER(room);
+    Item *items = (Item *)reserve(&room, count * (sizeof(Item) + 2 * sizeof(Sorted)));
+    Sorted *order = (Sorted *)(items + count);
+    size_t most_bytes = count * (sizeof(Run) + sizeof(Row));
+    for (size_t i = 0; i < count; i++) {
+        order[i] = (Sorted){~listed[i].result->origin, i};
+        most_bytes += blob_bytes(listed + i);
+    }
+    order = sort(order, count);
+    for (size_t i = 0; i < count; i++)
+        items[i] = listed[order[i].index];
+    PyObject *runs = PyBytes_FromStringAndSize(NULL, most_bytes);
+    if (!runs)
+        return NULL;
+    batch->end = PyBytes_AS_STRING(runs);
+    for (size_t start = 0, stop = 0; start < count && !PyErr_Occurred(); start = stop) {
+        while (stop < count && order[stop].key == order[start].key)
+            stop++;
+        decide_origin(batch, ~order[start].key, items + start, stop - start);
+    }
+    if (PyErr_Occurred())
+        Py_CLEAR(runs);
+    else
+        _PyBytes_Resize(&runs, batch->end - PyBytes_AS_STRING(runs));
+    return runs;
+}
+
+static PyObject *decide(PyObject *module, PyObject *args) {
+    Batch batch = {0};
+    PyObject *reports, *runs = NULL;
+    if (!PyArg_ParseTuple(args, "O!O!O!O!OOd", &PyDict_Type, &batch.sheets, &PySet_Type, &batch.sealing, &PyTuple_Type,
+                          &reports, &PyDict_Type, &batch.known, &batch.route, &batch.judge, &batch.clock))
+        return NULL;
+    BUFFER(items);
+    PyObject *replies = PyList_New(0);
+    batch.errors = PyList_New(0);
+    if (replies && batch.errors && list_items(reports, &items, replies) == 0)
+        runs = decide_all(&batch, (Item *)items.data, items.size / sizeof(Item));
+    return Py_BuildValue("(NNN)", replies, runs, batch.errors);
+}
+
+static PyMethodDef functions[] = {
+    {"decide", decide, METH_VARARGS},
+    {0},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_verdicts", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit__verdicts(void) {
+    OWNED sheets = PyImport_ImportModule("tallyhouse.rounds.replicated._sheet");
+    sheet_type = sheets ? (PyTypeObject *)PyObject_GetAttrString(sheets, "RoundResults") : NULL;
+    return sheet_type ? PyModule_Create(&definition) : NULL;
+}

@@ -1,0 +1,47 @@
+"""Adds to an entry what only the leader knows of each seat, for the rounds that keep their values."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Raw
+from msgspec.msgpack import decode
+
+from tallyhouse.model.outcome import Code
+from tallyhouse.model.seal import Trail
+from tallyhouse.rounds.leading.closing.allowance import Allowance, Stopwatch
+from tallyhouse.rounds.leading.closing.samples import end_of_error
+from tallyhouse.rounds.leading.seating.labels import Labels
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import RESULT, Report, job_of
+
+ROUND_ERRORS = 64  # further seats have only their reasons, as do those that a step has no time for
+_WITH_TEXT = Code.HANDLER_ERROR.value, Code.ABSTAINED.value
+
+
+def quote_errors(
+    rounds: dict[int, Round], reports: Iterable[tuple[Report, bytes]], entry: Entry, stopwatch: Stopwatch
+) -> None:
+    """`rounds` are the open ones that keep their values. Each report comes with its outcomes."""
+    allowance = Allowance(stopwatch)
+    for report, outcomes in reports:
+        rows = np.frombuffer(report.results, RESULT)[np.isin(np.frombuffer(outcomes, "<u4"), _WITH_TEXT)]
+        failed = [row for row in rows[["key", "seat", "word"]].tolist() if row[0] in rounds]
+        blobs = decode(report.blobs, type=list[Raw]) if failed else []
+        for key, seat, index in failed:
+            logged = trail.errors if (trail := rounds[key].trail) else {}
+            if seat in logged or not allowance.has_time(job_of(key)):
+                continue
+            began, errors = stopwatch(), entry.trails.setdefault(key, Trail()).errors
+            if seat not in errors and len(logged) + len(errors) < ROUND_ERRORS:
+                errors[seat] = end_of_error(decode(blobs[index], type=bytes))
+            allowance.charge(job_of(key), began)
+
+
+def note_labels(key: int, labels: Labels, entry: Entry) -> None:
+    """For the entry that seals it."""
+    if rest := {
+        name: bitmaps.pack(seats) for name, seats in labels._asdict().items() if seats and name != "fresh"
+    }:
+        entry.trails.setdefault(key, Trail()).labels = rest

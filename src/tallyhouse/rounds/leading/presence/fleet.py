@@ -1,0 +1,232 @@
+"""The workers behind all of a leader's gateways, and which version of them a round should use."""
+
+import random
+from collections import Counter
+from collections.abc import Callable, Mapping
+from itertools import takewhile, zip_longest
+from operator import attrgetter
+
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
+from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
+from tallyhouse.rounds.leading.starting.setbacks import Setbacks
+from tallyhouse.rounds.leading.starting.throttles import Throttles
+from tallyhouse.rounds.replicated.entry import Open
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
+from tallyhouse.wire.mesh import Claim, Supply, round_key
+
+_LIVE, _ABLE = attrgetter("live"), attrgetter("able")
+
+
+class Fleet:
+    """Its answers stand until `recount`, which the leader calls when a supply or a session may change."""
+
+    def __init__(self, machine: Machine, sessions: Sessions, rng: random.Random) -> None:
+        self._machine, self._sessions, self._rng = machine, sessions, rng
+        self.bad_inputs = BadInputs()
+        self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
+        self.throttles = Throttles(machine, self.served, self.bad_inputs)
+        self._totals: dict[Need, Supply] = {}
+        self._passable_since: dict[int, float] = {}  # by restored job: a later input has had its workers
+        self._versions: dict[Need, list[Need]] | None = None
+
+    def recount(self) -> None:
+        self._totals, self._versions = {}, None
+
+    def total(self, need: Need) -> Supply:
+        """Only gateways that are prompt count toward its free slots."""
+        if need not in self._totals:
+            every = [session.offers(need) for session in self._sessions]
+            prompt = [session.offers(need) for session in self._sessions if session.is_prompt]
+            self._totals[need] = Supply(
+                live=sum(supply.live for supply in every),
+                able=sum(supply.able for supply in every),
+                free=sum(supply.free for supply in prompt),
+                unsure=sum(supply.unsure for supply in every),
+                room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
+                given=sum(supply.given for supply in every),
+                excused=sum(supply.excused for supply in every),
+                claims=tuple(claim for supply in prompt for claim in supply.claims),
+                stalled=sum(supply.stalled for supply in prompt),
+                overdue=sum(supply.overdue for supply in prompt),
+                held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
+            )
+        return self._totals[need]
+
+    def tell_gateways(self, claims: list[Claim]) -> None:
+        for session in self._sessions:
+            session.next_update.claims = claims
+
+    def eligible(self, spec: JobSpec) -> int:
+        """The most live workers that one round of such a job could use."""
+        return max(self.live_by_version(spec).values(), default=0)
+
+    def live_by_version(self, spec: JobSpec) -> dict[str | None, int]:
+        """Of the versions that such a job could use."""
+        return {need.version: self._usable(spec, need, _LIVE) for need in self._needs_of(spec)}
+
+    def served(self, job: Job) -> list[str | None]:
+        """The versions that have its floor of live workers, or else those that have any."""
+        live = self.live_by_version(job.spec) if job.takes_inputs else {}
+        at_floor = [version for version in live if live[version] >= job.spec.floor_count]
+        return at_floor or [version for version in live if live[version]]
+
+    def for_a_run(
+        self, job: Job, graded: Mapping[str | None, tuple[int, int]], others: Counter[str | None]
+    ) -> list[str | None]:
+        """The served versions, the best first, given how many first keys, keys and others each has graded."""
+        sound = [need.version for need in self.sound(job, job.spec)]
+        live = self.live_by_version(job.spec)
+
+        def merit(version: str | None) -> tuple[int, ...]:
+            works = not self.setbacks.is_broken(job.id, version, self._machine.clock)
+            first, every = graded.get(version, (0, 0))
+            is_last = version == job.last_version
+            return first, every, works, version in sound, others[version], is_last, live[version]
+
+        return sorted(self.served(job), key=merit, reverse=True)
+
+    def is_regathering(self, job: Job, graded: list[str | None]) -> bool:
+        """Whether workers may be on their way back who would change which version a call takes.
+
+        `graded` are the versions that have graded its keys, in the order in which it would take them.
+        """
+        if not job.takes_inputs or not graded:
+            return False
+        outlook, served = self._sessions.outlook, self.served(job)
+        is_blind = outlook.outage or outlook.taking_over
+        has_lost_some = self._sessions.may_lack_workers
+        lately = self._lately_live(job.spec)
+        if not served:
+            has_other = any(count for version, count in lately.items() if version != graded[0])
+            return is_blind or has_other or (has_lost_some and graded[0] != job.last_version)
+        enough = job.spec.floor_count if self.eligible(job.spec) >= job.spec.floor_count else 1
+        missing = takewhile(lambda version: version not in served, graded)
+        return any(is_blind or has_lost_some or lately[version] >= enough for version in missing)
+
+    def _lately_live(self, spec: JobSpec) -> Counter[str | None]:
+        """As `live_by_version`, of the last few seconds."""
+        sessions, wanted = self._sessions, spec.need.untimed
+
+        def count(need: Need) -> int:
+            return sum(session.lately_live(need, sessions.judged_at) for session in sessions)
+
+        known = {need for session in sessions for need in (*session.supply, *session.peaks)}
+        needs = [need for need in known if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted]
+        return Counter({need.version: _usable_by(spec, need, count) for need in needs})
+
+    def lacks_floor(self, job: Job) -> bool:
+        """Whether it is a restored job whose workers have yet to come, of any version that it awaits."""
+        if not job.awaits_workers:
+            self._passable_since.pop(job.id, None)
+            return False
+        live = self.live_by_version(job.spec)
+        live[UNDECIDED], floor, now = self.eligible(job.spec), job.spec.floor_count, self._sessions.judged_at
+        if live.get(job.awaited_version, 0) >= floor:
+            return False
+        if any(live.get(version, 0) >= floor for version in job.later_versions):
+            return now < self._passable_since.setdefault(job.id, now) + OTHER_VERSION_S
+        self._passable_since.pop(job.id, None)
+        return True
+
+    def is_uncounted(self, spec: JobSpec) -> bool:
+        """Whether some gateway has yet to say how many workers it has for a new job."""
+        need = spec.need.untimed
+        return any(need not in session.supply for session in self._sessions)
+
+    def choices(self, job: Job, spec: JobSpec) -> list[Need]:
+        """What the workers of the job's next round may have, the best first.
+
+        An input may be bound to a version. Otherwise a submitted one tries that of the job's last grade,
+        which is known to work. Next, a job keeps to its last round's while that has room, so that late work
+        can join, and is spread over sound versions by their free workers.
+        """
+        if (bound := _bound_version(job, 0)) != UNDECIDED:
+            return [spec.need.at(bound)]
+        return self.free_choices(job, spec)
+
+    def free_choices(self, job: Job, spec: JobSpec) -> list[Need]:
+        """As `choices`, for a round whose input is bound to no version."""
+        needs, last = self._needs_of(spec), self._machine.rounds.get(round_key(job.id, job.opened))
+        if spec.version is None and not any(self.total(need).able for need in needs):
+            return self._with_no_able_worker(spec, needs) or [spec.need.at(UNDECIDED)]
+        if len(needs) == 1:
+            return needs
+
+        def merit(need: Need) -> tuple[bool, bool, float]:
+            free = self.total(need).free
+            is_proven = spec.every is None and need.version == job.last_version
+            stays = last is not None and last.version == need.version and free >= spec.fanout
+            return is_proven, stays, self._rng.random() ** (1 / (free + 1))
+
+        return sorted(self.sound(job, spec), key=merit, reverse=True)
+
+    def _with_no_able_worker(self, spec: JobSpec, needs: list[Need]) -> list[Need]:
+        """Workers that are only benched will be probed, and those that drain may yet bring late work.
+
+        A submitted input has no other round, so it waits for any version unless its job is all for late work.
+        """
+        are_benched = self.total(spec.need).able  # under any version, for which they are not benched
+        expects_late_work = spec.late == "carry" or (spec.late == "auto" and spec.every is not None)
+        live = [need for need in needs if self.total(need).live] if are_benched or expects_late_work else []
+        return sorted(live, key=lambda need: -self.total(need).live)
+
+    def sound(self, job: Job, spec: JobSpec) -> list[Need]:
+        """The versions with enough workers, of those that reach the floor and are not failing the job."""
+        able = {need: self._usable(spec, need, _ABLE) for need in self._needs_of(spec)}
+        viable = [need for need in able if able[need] >= spec.floor_count] or list(able)
+        working = self.setbacks.least_failing(job.id, viable, self._machine.clock)
+        enough = min(spec.fanout, max((able[need] for need in working), default=0))
+        return [need for need in working if able[need] >= enough]
+
+    def is_sure_choice(self, job: Job, version: str | None) -> bool:
+        """Whether `choices` suits an input for this version that is not yet in the job's queue."""
+        if version == UNDECIDED or job.spec.version is not None:
+            return True
+        return [need.version for need in self.free_choices(job, job.spec)] == [version]
+
+    def while_fitting(self, opens: list[Open]) -> list[Open]:
+        """`choices` goes by the head of a job's queue, so an input for another version waits to get there."""
+        fitting: list[Open] = []
+        places: Counter[int] = Counter()
+        stopped: set[int] = set()
+        for opening in opens:
+            job = self._machine.jobs[opening.job]
+            if _bound_version(job, places[job.id]) != _bound_version(job, 0):
+                stopped.add(job.id)
+            if job.id not in stopped:
+                fitting.append(opening)
+                places[job.id] += 1
+        return fitting
+
+    def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
+        return _usable_by(spec, need, lambda part: count(self.total(part)))
+
+    def _needs_of(self, spec: JobSpec) -> list[Need]:
+        if spec.version is not None:
+            return [spec.need]
+        if self._versions is None:
+            self._versions = {}
+            for need in dict.fromkeys(need for session in self._sessions for need in session.supply):
+                if need.version != ANY_VERSION:
+                    self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
+        return [need.within(spec.deadline) for need in self._versions.get(spec.need.untimed, [])]
+
+
+def _usable_by(spec: JobSpec, need: Need, count: Callable[[Need], int]) -> int:
+    """Workers. For a panel, it is under the job's floor if any tag's workers are under theirs."""
+    workers = count(need)
+    if not spec.panel:
+        return workers
+    tags = [(count(need.of(tag)), part) for tag, part in spec.by_tag.items()]
+    if any(theirs < part.floor_count for theirs, part in tags):
+        return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
+    return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))
+
+
+def _bound_version(job: Job, place: int) -> str | None:
+    """Of the input at this place in its queue. The job's own version overrides any."""
+    is_bindable = job.spec.version is None and place < len(job.queue)
+    return job.queue[place].bound_version if is_bindable else UNDECIDED

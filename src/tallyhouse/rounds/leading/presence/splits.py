@@ -1,0 +1,46 @@
+"""Which nodes a leader lacks, and whether they may be keeping their workers from it.
+
+model/hearsay.py has the signs of that. While they may, and for a grace afterwards, the leader
+expects more workers than it can see.
+"""
+
+import math
+from collections.abc import Iterable
+
+from tallyhouse.model.hearsay import Hearsay, may_have_leader
+from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.presence.outlook import LAG_S
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.wire.mesh import LEAD_SILENT_S
+
+
+class Splits:
+    def __init__(self, surroundings: Surroundings) -> None:
+        self.missing: list[str] = []
+        self.split_at = -math.inf  # when it last may have been
+        self.hearsay = Hearsay()
+        self._surroundings = surroundings
+        self._missing_since: dict[str, float] = {}
+        self._serving: list[str] = []
+        self._judged_at = -math.inf
+
+    def serving(self, clock: float) -> list[str]:
+        """Gateways take this for news, so a leader that has just thawed names none."""
+        return self._serving if clock < self._judged_at + LAG_S else []
+
+    def judge(self, sessions: Iterable[Session], clock: float) -> None:
+        """`sessions` are those that are not lost."""
+        is_serving: dict[str, bool] = {}
+        recovered: set[int] = set()
+        for session in sessions:
+            recovered.update(session.recovered)
+            node, is_open = session.name[1], session.opened_at is not None
+            is_serving[node] = is_serving.get(node) or (is_open and session.known_at > clock - LAG_S)
+        self._serving, self._judged_at = [node for node in is_serving if is_serving[node]], clock
+        self.missing = [node for node in self._surroundings.members if node not in is_serving]
+        self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
+        silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
+        groups, own = self._surroundings.groups, self._surroundings.place[0] + 1
+        is_heard_of = any(self.hearsay.has_news(node, at, clock) for node, at in self._missing_since.items())
+        if is_heard_of or (silent and may_have_leader(silent, groups, own, recovered)):
+            self.split_at = clock

@@ -1,0 +1,384 @@
+"""Deals a round's seats among gateways, where they wait for workers to come free.
+
+Seats go first to gateways with idle workers, and then to any that has a worker with no seat in the round.
+A seat is dealt once, and then costs nothing while it waits. It is dealt again only if:
+
+- its gateway gave it back because another has an idle worker, or no worker is known to have taken it;
+- it failed, and the quorum's slack cannot cover the round's failures. In a job with no period, a round
+  that carries no late work is its input's only chance, so there a silent seat counts as a failure; or
+- it failed or its worker went silent, and the floor needs it.
+
+A seat whose worker is still awaited counts as silent here if waiting would leave another too little time:
+less than a task takes, and a grace in case that one is lost too.
+"""
+
+import math
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import takewhile
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
+from tallyhouse.rounds.leading.hurry import hold_s, lull_at, task_s
+from tallyhouse.rounds.leading.notes import Resumes
+from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
+from tallyhouse.rounds.leading.presence.fleet import Fleet
+from tallyhouse.rounds.leading.presence.gateways import (
+    SMALL_INPUT_BYTES,
+    Session,
+    deal,
+    deal_by_node,
+    preferred,
+)
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.seating.homes import home
+from tallyhouse.rounds.leading.seating.labels import Labels, forfeited, label
+from tallyhouse.rounds.leading.seating.panels import Part
+from tallyhouse.rounds.leading.seating.roll_call import RollCall
+from tallyhouse.rounds.leading.seating.seat_table import Share
+from tallyhouse.rounds.leading.seating.small_deals import one_gateway
+from tallyhouse.rounds.leading.seating.zones import Spread
+from tallyhouse.rounds.leading.shelf import Shelf
+from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import UNDECIDED, Round
+from tallyhouse.timers import grace_s
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import FillSeats, Terms, job_of
+
+FLOOR_MARGIN = 1.03
+PATIENCE_SHARE = 0.2  # of its deadline, for which a submitted input's seats wait behind higher priorities
+WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
+PASS_OVER_S = 0.2  # for which a gateway that gave seats back is dealt only as many as it is sure to fill
+DEAL_REPEATS = 17  # so that a few rounds share frames, and a burst is still spread over all gateways
+
+Orders = list[tuple[Session, FillSeats]]
+
+_NO_SHARE = Share()
+
+
+class Workers(NamedTuple):
+    """Those with no seat in one round."""
+
+    candidates: int  # that could take one
+    absentees: int  # that may be reconnecting
+
+
+@dataclass(slots=True)
+class _Deal:
+    """How a new round's seats were shared out. Its job's next rounds may follow it."""
+
+    purpose: tuple[int, Bitmap]  # the job and the seats
+    counts: list[tuple[Session, int]]
+    repeats: int = DEAL_REPEATS
+    waits: bool = False  # they went to a gateway with no idle worker
+
+
+class Offers:
+    def __init__(
+        self,
+        machine: Machine,
+        sessions: Sessions,
+        fleet: Fleet,
+        surroundings: Surroundings,
+        shelf: Shelf,
+        rng: random.Random,
+    ) -> None:
+        self._machine, self.sessions, self._fleet = machine, sessions, fleet
+        self._surroundings, self._shelf, self._rng = surroundings, shelf, rng
+        self._resumes = Resumes()
+        self.roll_call = RollCall(machine, sessions)
+        self._withdrawn: dict[Need, int] = {}  # seats lately, by need
+        self._withdrawn_since = -math.inf
+        self._last_deals: dict[Need, _Deal] = {}  # of the rounds that this entry opened
+
+    def forget_deals(self) -> None:
+        """Call it before and after dealing the rounds that one entry opened."""
+        self._last_deals = {}
+
+    def labels(self, open_round: Seating, doubtful: int = 0) -> Labels:
+        """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
+        if open_round.seats.fresh == open_round.seats.seats:
+            return Labels(open_round.seats.fresh, 0, 0, 0, 0, 0, 0)
+        evidence = open_round.seats.evidence(self.sessions.outlook)
+        if evidence.queued or evidence.seats & ~(evidence.taken | evidence.running | evidence.fresh):
+            candidates, absentees = self._unseated(open_round)
+            doubtful += sum(share.strangers for share in open_round.seats.shares.values())
+            doubtful = min(doubtful, candidates)
+            evidence = evidence._replace(candidates=candidates - doubtful, absentees=absentees + doubtful)
+        return self.roll_call.check(open_round, label(evidence))
+
+    def forfeited(self, open_round: OpenRound, labels: Labels) -> Bitmap:
+        """A task that a lagging relay may yet deliver is not lost, though its grace has ended."""
+        seats = open_round.seats
+        if not (lost := labels.unknown | labels.silent) or not lost & seats.attempts.spent:
+            return 0
+        return forfeited(seats.evidence(self.sessions.outlook), labels) & ~seats.behind_relays
+
+    def sure_labels(self, open_round: Seating, counted_twice: int) -> Labels:
+        """A seat is dealt in hope of a worker, but sealed as waiting only for a sure one."""
+        lagging = (each for each in self.sessions if each.number in self.sessions.outlook.lagging)
+        doubtful = counted_twice + sum(self._candidates(open_round, each) for each in lagging)
+        return self.labels(open_round, doubtful)
+
+    def lacks_floor_until_workers_return(self, open_round: Seating, labels: Labels, unmet: Bitmap) -> bool:
+        """Whether it is short, and `unmet`, its second tries with no worker, may yet find some."""
+        is_short = labels.fresh.bit_count() < open_round.round.spec.floor_count
+        return bool(is_short and unmet and self._unseated(open_round).absentees)
+
+    def spare_workers(self, open_round: Seating) -> int:
+        return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
+
+    def decide_version(self, open_round: OpenRound) -> None:
+        """For a round that opened when no worker was live. Dealing its seats logs the choice."""
+        round_ = open_round.round
+        need = self._fleet.free_choices(self._machine.jobs[job_of(round_.key)], round_.spec)[0]
+        if self._fleet.total(need).able or self._fleet.total(round_.spec.need).able:
+            open_round.need = need
+
+    def second_tries(self, open_round: Seating, labels: Labels, clock: float) -> Bitmap:
+        """The failed and silent seats that should go to other workers, if there are any."""
+        round_, seats = open_round.round, open_round.seats
+        spec, failed = round_.spec, labels.failed.bit_count()
+        job, silent = self._machine.jobs[job_of(round_.key)], labels.silent
+        if labels.unknown:
+            is_pressed = round_.due - clock < task_s(job, spec.deadline) + grace_s(spec.patience_s)
+            silent |= labels.unknown & seats.replaceable(self.sessions.outlook, is_pressed)
+        lost = silent.bit_count() if _is_only_chance(round_) else 0
+        past_slack = failed + lost - _slack(spec)
+        for_floor = 0
+        if labels.fresh.bit_count() < spec.floor_count:
+            for_floor = failed + silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
+        if past_slack <= 0 and for_floor <= 0:
+            return 0
+        if round_.due - clock < min(hold_s(job), spec.deadline / 4):
+            return 0
+        may_retry = ~(seats.attempts.spent | seats.failed_for_good)
+        tries = bitmaps.lowest(labels.failed & may_retry, max(past_slack, for_floor))
+        wanted = max(past_slack, for_floor) if lost else for_floor
+        return tries | bitmaps.lowest(silent & may_retry, wanted - tries.bit_count())
+
+    def with_workers(self, open_round: Seating, labels: Labels, seats: Bitmap) -> Bitmap:
+        """As many of these seats as there are workers for, once the waiting seats have theirs."""
+        return bitmaps.lowest(seats, self._unseated(open_round).candidates - labels.waiting.bit_count())
+
+    def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
+        return self.deal_on_terms(open_round, seats, self.terms(open_round))
+
+    def deal_alike(self, first: OpenRound, rounds: list[Round]) -> tuple[dict[int, Bitmap], int, Orders]:
+        """Deals all the seats of the first of these new rounds, and of as many more as can go the same way.
+
+        `first` stands for them, with no seat dealt. Returns each session's seats, and how many rounds.
+        """
+        first.round, seats, need = rounds[0], first.seats.seats, first.need
+        shares = self._follow_last_deal(first, seats) or self._share_out(first, seats)
+        if sum(count for _, count in shares) < seats.bit_count():
+            return {}, 0, []
+        more = 0
+        if (last := self._last_deals.get(need)) and last.counts is shares:
+            room = [last.repeats if last.waits else each.rounds_of_room(need, n) - 1 for each, n in shares]
+            small = takewhile(
+                lambda each: len(each.asked.input) < SMALL_INPUT_BYTES, rounds[: last.repeats + 1]
+            )
+            more = max(0, min(*room, len(list(small)) - 1))
+            last.repeats -= more
+        rounds, dealt, orders, terms = rounds[: 1 + more], {}, [], self.terms(first)
+        all_terms = [
+            replace(terms, key=each.asked.key, input=each.asked.input, meta=each.asked.meta)
+            for each in rounds
+        ]
+        for session, count in shares:
+            part = dealt[session.number] = bitmaps.lowest(seats, count)
+            seats, packed = seats & ~part, bitmaps.pack(part)
+            session.count_input(len(terms.input))
+            session.promise(need, count * len(rounds))
+            orders += [
+                (session, FillSeats(each.key, packed, own))
+                for each, own in zip(rounds, all_terms, strict=True)
+            ]
+        return dealt, len(rounds), orders
+
+    def deal_on_terms(
+        self, open_round: Seating, seats: Bitmap, all_terms: Terms, shares: Sequence[tuple[Session, int]] = ()
+    ) -> Orders:
+        """Deals as many as gateways can take now, unless the caller has worked out their `shares`."""
+        need, table, size = open_round.need, open_round.seats, open_round.round.input_bytes
+        orders = []
+        if (saved := open_round.round.asked.saved) and not shares:
+            seats = self._resumes.affordable(saved, seats, self.sessions.judged_at)
+            if not seats:
+                return []
+        shares = shares or self._follow_last_deal(open_round, seats) or self._share_out(open_round, seats)
+        for session, count in shares:
+            part = bitmaps.lowest(seats, count)
+            seats &= ~part
+            share = table.deal(session.number, part)
+            terms = None if share.has_terms else all_terms
+            if terms:
+                share.has_terms = True
+                session.count_input(size)
+            session.promise(need, count)
+            order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
+            order.attempts = table.attempts.later_attempts(part)
+            orders.append((session, order))
+        return orders
+
+    def _follow_last_deal(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
+        """The shares of the job's previous round, if they suit this one and idle workers can take them."""
+        last = self._last_deals.get(open_round.need)
+        if not last or not last.repeats or last.purpose != (job_of(open_round.round.key), seats):
+            return []
+        size = open_round.round.input_bytes
+        for session, count in last.counts:
+            if not (last.waits or self._idle(open_round, session) >= count) or not session.can_take_input(
+                size
+            ):
+                return []
+        last.repeats -= 1
+        return last.counts
+
+    def _share_out(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
+        need, table, size = open_round.need, open_round.seats, open_round.round.input_bytes
+        wanted = seats.bit_count()
+        sessions = [
+            session
+            for session in self.sessions
+            if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
+        ]
+        is_new = seats == table.seats and not table.shares and isinstance(open_round, OpenRound)
+        if is_new and (whole := one_gateway(sessions, open_round.round.spec, need, self._rng)):
+            waits = whole.idle_workers(need) < wanted
+            repeats = min(DEAL_REPEATS, whole.offers(need).able // wanted - 1)
+            self._last_deals[need] = _Deal(
+                (job_of(open_round.round.key), seats), [(whole, wanted)], repeats, waits
+            )
+            return self._last_deals[need].counts
+        place, node = self._surroundings.place, self._surroundings.node
+        homely = home(sessions, need, wanted, node, self._rng)
+        nearby = set(homely or preferred(sessions, need, wanted, place))
+        idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
+        counts = deal_by_node(sessions, idle, wanted, self._rng)
+        if any(counts) and any(session.offers(need).zones for session in sessions):
+            idle = [self._idle(open_round, session) for session in sessions]
+            if not (spread := Spread(sessions, need, idle, sum(counts))).is_fair(counts):
+                counts = (spread.widen(counts, self._rng) if homely else None) or deal(
+                    idle, wanted, self._rng
+                )
+        if (rest := wanted - sum(counts)) and not self._awaits_window(open_round, sessions):
+            spare = [
+                self._spare(open_round, each) - count for each, count in zip(sessions, counts, strict=True)
+            ]
+            counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
+        shares = [(session, count) for session, count in zip(sessions, counts, strict=True) if count]
+        if not rest and seats == table.seats:
+            self._last_deals[need] = _Deal((job_of(open_round.round.key), seats), shares)
+        return shares
+
+    def withdraw(self, open_round: Seating, clock: float) -> None:
+        """Ask for the return of waiting seats that another gateway could fill sooner."""
+        need, table = open_round.need, open_round.seats
+        if clock - self._withdrawn_since > WITHDRAW_S:
+            self._withdrawn, self._withdrawn_since = {}, clock
+        spare = sum(self._spare(open_round, session) for session in self.sessions)
+        idle = sum(self._idle(open_round, session) for session in self.sessions)
+        idle -= self._withdrawn.get(need, 0)
+        for session in self.sessions:
+            share = table.shares.get(session.number, _NO_SHARE)
+            if not share.waiting or share.withdrawing:
+                continue
+            hopeless = share.queued.bit_count() - self._candidates(open_round, session)
+            if seats := bitmaps.lowest(share.waiting, min(spare, max(idle, hopeless))):
+                count = seats.bit_count()
+                spare, idle = spare - count, idle - count
+                self._withdrawn[need] = self._withdrawn.get(need, 0) + count
+                table.withdraw(session.number, seats, clock)
+                session.next_update.fills.append(
+                    FillSeats(open_round.round.key, withdraw=bitmaps.pack(seats))
+                )
+
+    def _unseated(self, open_round: Seating) -> Workers:
+        spec, need = open_round.round.spec, open_round.need
+        if any(share.seated for share in open_round.seats.shares.values()):
+            candidates = sum(self._candidates(open_round, session) for session in self.sessions)
+        else:
+            candidates = self._fleet.total(need).able
+        if self.sessions.outlook.expects_workers(spec.patience_s):
+            return Workers(candidates, spec.fanout)
+        need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
+        supply = self._fleet.total(need)
+        unsure = supply.unsure + (supply.excused and self.sessions.excused(need, grace_s(spec.patience_s)))
+        unsure += self.sessions.unheard(need, spec.patience_s)
+        return Workers(candidates, unsure)  # no report says which of those have had a seat
+
+    def _candidates(self, open_round: Seating, session: Session) -> int:
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        return max(0, session.offers(open_round.need).able - share.seated)
+
+    def _spare(self, open_round: Seating, session: Session) -> int:
+        """Its candidates beyond those that the seats waiting there need."""
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        return max(0, self._candidates(open_round, session) - share.queued.bit_count())
+
+    def _idle(self, open_round: Seating, session: Session) -> int:
+        """Where a round's seats have just had to wait, the idle workers may already have one."""
+        share = open_round.seats.shares.get(session.number, _NO_SHARE)
+        if share.waiting or (isinstance(open_round, Part) and open_round.is_rivalled_at(session)):
+            return 0
+        idle = session.idle_workers(open_round.need)
+        if share.withdrawn and self.sessions.judged_at < share.withdrawn_at + PASS_OVER_S:
+            idle = max(0, idle - share.seated)
+        return idle if share is _NO_SHARE else min(self._spare(open_round, session), idle)
+
+    def _awaits_window(self, open_round: Seating, able: list[Session]) -> bool:
+        """Whether a gateway with idle workers will be able to take the input in a moment."""
+        return any(session not in able and self._idle(open_round, session) for session in self.sessions)
+
+    def terms(self, open_round: OpenRound) -> Terms:
+        round_ = open_round.round
+        spec, job = round_.spec, self._machine.jobs[job_of(round_.key)]
+        return Terms(
+            need=open_round.need,
+            job=job.name,
+            key=round_.asked.key,
+            input=self._shelf.input_of(round_),
+            start=round_.started,
+            due=round_.due,
+            hold=round_.started + (0.0 if spec.wave else hold_s(job)),
+            expires=round_.expires,
+            lull=lull_at(open_round.slow_at, round_.due),
+            priority=spec.priority,
+            weight=spec.weight,
+            patience=math.inf if spec.every else round_.started + PATIENCE_SHARE * spec.deadline,
+            carries=round_.carries,
+            once=spec.attempts == 1,
+            meta=round_.asked.meta,
+            timeout=spec.task_timeout,
+        )
+
+
+def losses_to_spare(open_round: Seating, labels: Labels) -> int:
+    """How many more seats may be lost, besides the unknown ones, before `second_tries` could want any."""
+    round_ = open_round.round
+    lost = labels.failed | labels.silent | labels.unknown
+    spare = _slack(round_.spec) - (lost if _is_only_chance(round_) else labels.failed).bit_count()
+    if labels.fresh.bit_count() < round_.spec.floor_count:
+        return min(spare, spare_seats(round_.spec) - (lost | labels.unoffered).bit_count())
+    return spare
+
+
+def _slack(spec: JobSpec) -> int:
+    """A wave has none, or the order of its failures would choose the seats that are tried again."""
+    return 0 if spec.wave else spec.fanout - spec.quorum_count(spec.fanout)
+
+
+def _is_only_chance(round_: Round) -> bool:
+    return round_.spec.every is None and not round_.carries
+
+
+def spare_seats(spec: JobSpec) -> int:
+    """How many a round can lose before its floor would make it wait for its slowest workers."""
+    return max(0, spec.fanout - math.ceil(spec.floor_count / spec.quorum * FLOOR_MARGIN))

@@ -1,0 +1,89 @@
+"""Promise 4's last check: no seat is outside the base without a witness.
+
+`labels.label` leaves a seat out when it finds no reason to keep it. This asks for a reason to leave it out,
+and makes the seat unknown if there is none. It never deals a seat, and never takes one out of the base.
+
+A seat that a worker took has its witness in the gateway that stopped hearing that worker. Any other needs
+the **roll**: every gateway names its able workers, and the round owes at least as many seats as there are
+names with no receipt or failure in it, less those that gave their seats up.
+"""
+
+import numpy as np
+
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
+from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.seating.labels import Labels
+from tallyhouse.rounds.replicated._sheet import RoundResults
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.run_rules import ROW, RUN
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.mesh import FillSeats
+
+
+class RollCall:
+    def __init__(self, machine: Machine, sessions: Sessions) -> None:
+        self.new_runs = b""  # of the latest entry, which the machine may not have yet
+        self._machine, self._sessions = machine, sessions
+
+    def check(self, seating: Seating, labels: Labels) -> Labels:
+        table = seating.seats
+        retried = labels.failed & table.attempts.retried & ~table.failed_for_good
+        untaken = labels.unoffered | (labels.silent | retried) & ~table.attempts.taken
+        kept = untaken and self._unexplained(seating, untaken, labels.owed.bit_count())
+        if not kept:
+            return labels
+        return labels._replace(
+            unknown=labels.unknown | kept,
+            silent=labels.silent & ~kept,
+            failed=labels.failed & ~kept,
+            unoffered=labels.unoffered & ~kept,
+        )
+
+    def free_workers(self, open_round: OpenRound) -> None:
+        """Tell gateways of seats that were given out twice, and are answered. The loser can take another."""
+        key, table = open_round.round.key, open_round.seats
+        if not (surplus := table.surplus()):
+            return
+        cells = np.frombuffer(self._machine.sheets[key].cells, SEAT_OUTCOME)
+        committed = bitmaps.of_mask((cells["outcome"] != 0) & (cells["outcome"] < FIRST_CODE))
+        for session in self._sessions:
+            if seats := surplus.get(session.number, 0) & committed:
+                table.tell_taken(session.number, seats)
+                numbers = bitmaps.numbers(seats)
+                taken = list(zip(numbers.tolist(), cells["worker"][numbers].tolist(), strict=True))
+                session.next_update.fills.append(FillSeats(key, taken=taken))
+
+    def _unexplained(self, seating: Seating, seats: Bitmap, owed: int) -> Bitmap:
+        round_, rolls = seating.round, []
+        self._sessions.call_roll(seating.need, round_.due)
+        for session in self._sessions:
+            supply = session.offers(seating.need)
+            if not session.has_counted(round_.spec.need, seating.need) or (supply.able and not supply.roll):
+                return seats
+            if session.supply.get(round_.spec.need.untimed, supply).is_outdated:
+                return seats
+            rolls.append(supply.roll)
+        finished = np.frombuffer(b"".join(share.finished for share in seating.seats.shares.values()), "<u8")
+        answerers = _answerers(round_.key, self._machine.sheets[round_.key], self.new_runs)
+        unanswered = np.setdiff1d(
+            np.frombuffer(b"".join(rolls), "<u8"), np.concatenate((answerers, finished))
+        )
+        return bitmaps.lowest(seats, len(unanswered) - owed)
+
+
+def _answerers(key: int, results: RoundResults, new_runs: bytes) -> Column:
+    """The workers with a receipt or a failure. One that was refused as a seat's second has neither."""
+    cells = np.frombuffer(results.cells, SEAT_OUTCOME)
+    others = [worker for (_, worker), outcome in results.others.items() if outcome <= LAST_FAILURE]
+    found = [cells["worker"][(cells["outcome"] != 0) & (cells["outcome"] <= LAST_FAILURE)]]
+    at = 0
+    while at < len(new_runs):
+        origin, outcome, blob_bytes, count, _ = RUN.unpack_from(new_runs, at)
+        if origin == key and outcome <= LAST_FAILURE:
+            found.append(np.ndarray(count, "<u8", new_runs, at + RUN.size, (ROW.size,)))
+        at += RUN.size + count * ROW.size + blob_bytes
+    return np.concatenate([*found, np.array(others, "u8")])

@@ -1,0 +1,414 @@
+"""All that a leader knows of one open round's seats, from which `labels.label` derives their labels.
+
+It has three sources. Results say which seats are fresh or failed. Each gateway's latest report says which
+its workers hold, and replaces that gateway's last. The log keeps what a lost gateway could not say again:
+which seats were offered, in which zone, and how far each attempt got (see attempts.py).
+
+A seat that a gateway stops reporting as running does not leave the quorum's base at once. It is **in doubt**
+until the horizon (see outlook.py) has reached that report, so that no other gateway can have the worker
+without having said so. And its worker is **awaited**, unless its fate is known: see waits.py.
+
+A new leader awaits every seat's worker afresh. While the network may be split (see splits.py), a seat that a
+worker held at a lost gateway stays in doubt.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, SIZE_REFUSALS, Code
+from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.outlook import HORIZON_SLACK_S, Outlook
+from tallyhouse.rounds.leading.seating.attempts import Attempts
+from tallyhouse.rounds.leading.seating.doubts import Doubts
+from tallyhouse.rounds.leading.seating.labels import Evidence, Labels
+from tallyhouse.rounds.leading.seating.waits import Waits
+from tallyhouse.rounds.replicated._sheet import RoundResults
+from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
+from tallyhouse.rounds.replicated.state import SeatLog
+from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
+from tallyhouse.wire.mesh import Progress, RoundSeats
+
+FINAL_FAILURES = Code.ABSTAINED, *SIZE_REFUSALS  # another worker would fare no better
+
+
+@dataclass(slots=True)
+class Share:
+    """One gateway's part in a round: what it last said, and what it has been dealt since."""
+
+    fills: int = 0  # FillSeats sent to it
+    has_terms: bool = False
+    unconfirmed: Bitmap = 0  # dealt to it, and not yet in a report
+    withdrawing: Bitmap = 0  # asked back from it, and not yet in a report
+    waiting: Bitmap = 0  # these three and `seated` are as in its last RoundSeats
+    running: Bitmap = 0
+    withdrawn: Bitmap = 0
+    behind_relays: Bitmap = 0  # that lag, as of then too
+    ended: Bitmap = 0  # likewise
+    silenced: Bitmap = 0  # it has called their workers silent, and no gateway has heard them since
+    withdrawn_at: float = -math.inf
+    seated: int = 0
+    finished: bytes = b""  # likewise
+    versatile: bytes = b""
+    told_taken: Bitmap = 0  # it has been told whose results these seats have
+    strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
+    zones: dict[str, bytes] = field(default_factory=dict)
+    progress: list[Progress] = field(default_factory=list)
+    cut_off: dict[int, Bitmap] = field(default_factory=dict)  # by attempt: see `Witness.weigh`
+
+    @property
+    def queued(self) -> Bitmap:
+        return self.unconfirmed | self.waiting
+
+    @property
+    def offered(self) -> Bitmap:
+        return bitmaps.union(unpack(progress.sent) for progress in self.progress)
+
+
+class Witness(NamedTuple):
+    """How well a gateway has heard its workers."""
+
+    silent_since: float = -math.inf  # see `Report`
+    deaf_at: float = -math.inf  # see sessions.py
+    cut_off_at: float = -math.inf
+    hearing: Hearing = Hearing()  # the cluster's
+
+    def weigh(self, progress: Progress, share: Share, clock: float) -> Progress:
+        """A task whose worker fell silent before it acknowledged it may never have arrived.
+
+        That costs no attempt if the gateway had just been cut off. Lesser deafness may be their own.
+        """
+        if not progress.unheard:
+            return progress
+        unheard = unpack(progress.unheard)
+        if clock < self.cut_off_at + GATEWAY_SILENT_S:
+            share.cut_off[progress.attempt] = unheard
+        free = unheard & share.cut_off.get(progress.attempt, 0)
+        dropped = unheard & ~free if clock < self.deaf_at + LONGEST_GRACE_S else 0
+        return replace(
+            progress,
+            reached=pack(unpack(progress.reached) & ~free),
+            dropped=pack(unpack(progress.dropped) | dropped),
+        )
+
+
+class News(NamedTuple):
+    """What follows from a gateway's report."""
+
+    is_for_log: bool
+    of_queue: bool  # seats wait there for busy workers or did until now, or some will need other workers
+    lost: Bitmap  # unanswered seats that it no longer owes
+
+
+class SeatTable:
+    def __init__(self, fanout: int, attempts: int, patience: float) -> None:
+        self.seats = bitmaps.every(fanout)
+        self.shares: dict[int, Share] = {}  # by session number
+        self.attempts = Attempts(self.seats, attempts)
+        self.fresh = self.failed = self.failed_for_good = self.refused_for_size = 0
+        self.failures: dict[int, Bitmap] = {}  # each failed seat under its first code, or one for its size
+        self.waits = Waits(patience)
+        self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
+        self._verdicts = Doubts()  # seats that a gateway has given up on, until the horizon reaches that
+        self._ended = 0  # seats whose last workers have let them go
+        self._unacknowledged = 0  # by workers that fell silent, so that their tasks may never have come
+        self._logged_gone = 0  # see `_gone`
+        self._parted = 0  # seats that a lost gateway had, and none has had since
+        self._union: Share | None = None  # of all shares, until one changes
+
+    def inherit(self, log: SeatLog, results: RoundResults, started: float, clock: float) -> None:
+        """An earlier leader may have dealt any seat, to a gateway that has been lost with it.
+
+        Each is awaited. But one that no worker is known to have been sent may be dealt
+        again sooner, or a run of elections would put that off for ever.
+        """
+        self._zones = {zone: unpack(seats) for zone, seats in log.zones.items()}
+        self.attempts.restore(log)
+        self._parted = self.seats
+        outcomes = np.frombuffer(results.cells, SEAT_OUTCOME)["outcome"]
+        for outcome in np.unique(outcomes[outcomes != 0]).tolist():
+            self._record(outcome, bitmaps.of_mask(outcomes == outcome))
+        for (seat, _), outcome in results.others.items():
+            self._record(outcome, 1 << seat)
+        self.attempts.reach(self.failed & ~self.retried)  # a first failure is not logged twice
+        waits, self._logged_gone = self.waits, unpack(log.gone)
+        unclaimed = self.seats & ~(self.attempts.offered | self.attempts.spent)
+        unheard = self.seats & ~(self._logged_gone | self.failed & ~self.retried)
+        waits.await_silent(unheard & ~self.attempts.unsent, clock)
+        waits.await_closed(self._logged_gone, clock)
+        waits.share(self.attempts.redealt)
+        waits.reserve(self.seats & ~unclaimed, clock + waits.grace_s)
+        waits.reserve(
+            unclaimed, min(clock + waits.grace_s, max(started + waits.grace_s, clock + RECONNECT_S))
+        )
+
+    def widen(self, fanout: int) -> None:
+        """For another wave."""
+        self.seats = bitmaps.every(fanout)
+        self.attempts.widen(self.seats)
+
+    def settle(self, outcome: int, seats: Bitmap) -> None:
+        """Results for these seats have just been given this outcome."""
+        self._record(outcome, seats)
+        if outcome == Code.SECOND_SEAT:
+            self.attempts.hand_back(seats)
+        elif FIRST_CODE <= outcome <= LAST_FAILURE:
+            self.attempts.reach(seats)
+            self._end(seats)
+
+    def _record(self, outcome: int, seats: Bitmap) -> None:
+        if outcome < FIRST_CODE:
+            self.fresh |= seats
+        elif outcome <= LAST_FAILURE:
+            moved = seats & ~self.refused_for_size if outcome in SIZE_REFUSALS else 0
+            if moved:
+                self.failures = {code: others & ~moved for code, others in self.failures.items()}
+                self.refused_for_size |= moved
+            self.failures[outcome] = self.failures.get(outcome, 0) | seats & ~self.failed | moved
+            self.failed |= seats
+            if outcome in FINAL_FAILURES:
+                self.failed_for_good |= seats
+
+    def unplaced(self, seats: Bitmap) -> Bitmap:
+        """Those of these seats whose workers' zones the gateways' offers do not settle."""
+        return seats & (self.attempts.redealt | ~self.attempts.sent)
+
+    def place_all(self, seats: Bitmap, are_fresh: bool, zone: str) -> None:
+        """Workers in this zone have answered these seats. A fresh seat's zone is final."""
+        if seats := seats if are_fresh else seats & ~self.fresh:
+            self._zones = {name: rest for name, held in self._zones.items() if (rest := held & ~seats)}
+            self._zones[zone] = self._zones.get(zone, 0) | seats
+
+    def introduce(self, session: int, workers: int) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.strangers += workers
+
+    def deal(self, session: int, seats: Bitmap) -> Share:
+        """The log must have this before the gateway is told, or a new leader could miscount attempts."""
+        self.attempts.drained &= ~self.failed | self.retried  # a failure counts, whoever else had the seat
+        self.waits.share(seats & ~(self.attempts.unsent | self._ended))
+        self.attempts.deal(seats)
+        self._ended &= ~seats
+        self._unacknowledged &= ~seats
+        share = self._share(session)
+        share.fills += 1
+        share.unconfirmed |= seats
+        return share
+
+    def withdraw(self, session: int, seats: Bitmap, clock: float) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.withdrawing |= seats
+        share.withdrawn_at = clock
+
+    def hear(self, session: int, report: RoundSeats, clock: float, witness: Witness) -> News:
+        """Replace one gateway's share with its new report, and put the seats that it has lost in doubt."""
+        share, attempts = self._share(session), self.attempts
+        had_queue = share.waiting or share.withdrawing or share.strangers
+        ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
+        share.running, share.waiting = unpack(report.running), unpack(report.waiting)
+        share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
+        share.finished, share.versatile = report.finished, report.versatile
+        self._parted &= ~share.running
+        self._ended &= ~share.running
+        if report.fills == share.fills:
+            attempts.unsent |= share.withdrawing & share.withdrawn
+            share.unconfirmed = share.withdrawing = share.strangers = 0
+        sent_before, is_for_log = attempts.sent, False
+        share.progress = report.progress
+        for progress in report.progress:
+            is_for_log |= attempts.hear(witness.weigh(progress, share, clock))
+            if self._unacknowledged:
+                self._unacknowledged &= unpack(progress.unheard) | ~unpack(progress.reached)
+        lost = (ran_before | attempts.sent & ~sent_before) & ~(share.running | self.fresh)
+        self._verdicts.add(lost, clock - HORIZON_SLACK_S)
+        if self.waits.unheard and (returned := share.running & ~ran_before):
+            for each in self.shares.values():
+                each.silenced &= ~returned
+        if lost or report.absences or report.ended or share.behind_relays:
+            lost |= self._await_workers(share, report, lost, witness, clock)
+        is_for_log |= self._gone() != self._logged_gone & ~self.fresh
+        frees_seats = lost & ~attempts.reached or attempts.dropped | attempts.handed_back != given_up_before
+        return News(is_for_log, bool(had_queue or share.waiting or frees_seats), lost)
+
+    def _await_workers(
+        self, share: Share, report: RoundSeats, lost: Bitmap, witness: Witness, clock: float
+    ) -> Bitmap:
+        """Returns the seats that were awaited already, and whose waits are now shorter."""
+        waits, held = self.waits, self._all_shares().running | self.fresh
+        ended_before, share.ended = share.ended, unpack(report.ended)
+        ended = share.ended & (lost | ~ended_before)
+        let_go = ended and ended & self.attempts.still_current(report.progress) & ~held
+        shortened = let_go & waits.begun
+        self._end(let_go)
+        silenced, settled, share.behind_relays = lost & ~ended, self.fresh | self._ended & ~lost, 0
+        for absence in report.absences:
+            seats = unpack(absence.seats) & ~ended
+            silenced &= ~seats
+            share.behind_relays |= seats if absence.is_connected else 0
+            if absence.is_excused:
+                waits.await_lost(seats & ~settled, absence.since)
+                continue
+            if closed := seats & (lost | share.silenced & waits.unheard) & ~held:
+                share.silenced &= ~closed
+                shortened |= closed & ~lost
+                waits.cut_short(closed)
+            waits.await_closed(closed if absence.was_silent else seats & ~settled, absence.since)
+        if silenced and witness.silent_since > witness.hearing.ran_out(waits.patience, clock):
+            waits.await_silent(silenced, witness.silent_since)
+            share.silenced |= silenced & ~held
+            for progress in report.progress:
+                self._unacknowledged |= silenced & unpack(progress.unheard) & self.attempts.reached
+        if clock < witness.deaf_at + LONGEST_GRACE_S:
+            waits.await_lost(silenced, witness.deaf_at)
+        return shortened
+
+    def _end(self, seats: Bitmap) -> None:
+        self.waits.end(seats)
+        self._ended |= seats
+
+    def _gone(self) -> Bitmap:
+        """Seats whose workers a new leader need not await for longer than a grace."""
+        if self.waits.patience <= LONGEST_GRACE_S:
+            return 0
+        union = self._all_shares()
+        return self.attempts.taken & ~(self.fresh | union.running | union.queued | self.waits.unheard)
+
+    def replaceable(self, outlook: Outlook, is_pressed: bool) -> Bitmap:
+        """Seats that would be silent if their workers were not awaited, and that others may be offered.
+
+        `is_pressed` if the round has no time to wait for them.
+        """
+        seats = self.waits.awaited(outlook) & self.attempts.taken
+        if seats and not is_pressed:
+            seats &= ~self.waits.worth_waiting_for(outlook)
+        return seats and seats & ~self.evidence(outlook).doubted
+
+    def calm_until(self, unknown: Bitmap, outlook: Outlook) -> float:
+        """Until when these seats stay unknown unless there is news. It is past if that cannot be told."""
+        awaited = self.waits.worth_waiting_for(outlook) & self.attempts.taken
+        return -math.inf if unknown & (self._verdicts.all | ~awaited) else self.waits.next_end
+
+    def surplus(self) -> dict[int, Bitmap]:
+        """By session: answered seats that it may have given out too, and has not been told of."""
+        surplus = {}
+        for session, share in self.shares.items() if (answered := self.fresh & self.attempts.redealt) else ():
+            if seats := answered & (share.running | share.waiting) & ~share.told_taken:
+                surplus[session] = seats
+        return surplus
+
+    def tell_taken(self, session: int, seats: Bitmap) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.told_taken |= seats
+
+    def lose(self, session: int, lost_at: float) -> bool:
+        """A session has ended, which is no news of any worker. Returns whether it had a share."""
+        if session not in self.shares:
+            return False
+        self._zones = self.zones()
+        share, self._union = self.shares.pop(session), None
+        self.waits.await_lost(share.running | share.queued, lost_at)
+        self._parted |= share.running
+        return True
+
+    @property
+    def queued(self) -> Bitmap:
+        return self._all_shares().queued
+
+    @property
+    def blocked(self) -> Bitmap:
+        """Seats that gateways have tried on every free worker."""
+        return self._all_shares().waiting
+
+    @property
+    def behind_relays(self) -> Bitmap:
+        return bitmaps.union(share.behind_relays for share in self.shares.values())
+
+    @property
+    def retried(self) -> Bitmap:
+        return self.attempts.retried
+
+    def lacking_workers(self, labels: Labels) -> Bitmap:
+        """Seats that no worker could take, or only one that is away."""
+        attempts = self.attempts
+        lost_on_their_way = (labels.silent | labels.failed) & ~attempts.taken
+        return labels.unoffered | lost_on_their_way | labels.unknown & attempts.unsent
+
+    def evidence(self, outlook: Outlook) -> Evidence:
+        """What `labels.label` needs, except for the counts of workers, which `Offers.labels` adds."""
+        union, attempts = self._all_shares(), self.attempts
+        running, doubted, offered, taken = union.running, 0, attempts.offered, attempts.taken
+        if self._unacknowledged:  # once its wait is over, such a seat needs a worker like one that none had
+            taken &= ~self._unacknowledged | attempts.spent | self.waits.worth_waiting_for(outlook)
+        if outlook.lagging:
+            running = bitmaps.union(share.running for share in self._shares_in(outlook, lagging=False))
+            doubted = bitmaps.union(
+                share.running | share.queued for share in self._shares_in(outlook, lagging=True)
+            )
+        in_doubt = self._verdicts.after(outlook.horizon) | self.waits.reserved(outlook)
+        if outlook.is_split:
+            in_doubt |= self._parted & attempts.taken
+        in_doubt = (self.seats if outlook.outage else in_doubt) & ~union.queued
+        doubted |= in_doubt & offered
+        if outlook.taking_over:
+            doubted |= self.seats & ~(attempts.unsent | union.queued)
+        return Evidence(
+            self.seats, self.fresh, self.failed, attempts.redealt, running, doubted, union.queued, offered,
+            taken, attempts.spent, unclaimed=in_doubt & ~(offered | attempts.unsent),
+            failed_for_good=self.failed_for_good,
+            awaited=self.waits.awaited(outlook) & (offered | ~attempts.unsent),
+        )  # fmt: skip
+
+    def zones(self) -> dict[str, Bitmap]:
+        """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
+        held: dict[str, Bitmap] = {}
+        reported: dict[str, Bitmap] = {}
+        for share in self.shares.values():
+            for zone, packed in share.zones.items():
+                seats = unpack(packed)
+                held[zone] = held.get(zone, 0) | seats & share.running
+                reported[zone] = reported.get(zone, 0) | seats
+        if len(reported) <= 1 and not self._zones:  # no seat has two to choose from
+            return {zone: seats for zone, seats in reported.items() if seats}
+        final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
+        zones: dict[str, Bitmap] = {}
+        placed = 0
+        for source in final, held, reported, self._zones:
+            for zone in sorted(source):
+                if seats := source[zone] & ~placed:
+                    zones[zone] = zones.get(zone, 0) | seats
+                    placed |= seats
+        return zones
+
+    def take_log(self, version: str | None) -> SeatLog:
+        self._logged_gone = self._gone()
+        log = self.attempts.to_log(self.zones(), version)
+        log.gone, log.dropped = pack(self._logged_gone), pack(self.attempts.dropped | self._unacknowledged)
+        return log
+
+    def _share(self, session: int) -> Share:
+        """For the caller to change."""
+        self._union = None
+        if session not in self.shares:
+            self.shares[session] = Share()
+        return self.shares[session]
+
+    def _shares_in(self, outlook: Outlook, lagging: bool) -> Iterator[Share]:
+        return (share for session, share in self.shares.items() if (session in outlook.lagging) == lagging)
+
+    def _all_shares(self) -> Share:
+        if self._union is None:
+            union = self._union = Share()
+            for share in self.shares.values():
+                union.unconfirmed |= share.unconfirmed
+                union.waiting |= share.waiting
+                union.running |= share.running
+        return self._union

@@ -1,0 +1,82 @@
+"""Gives each zone its share of a round, and puts an answered seat under the zone of its worker.
+
+A gateway spreads its seats over its own zones. But a relay puts a whole machine on one gateway, so a round
+that is dealt to few gateways can miss a zone. Such a round goes to them all. But one that has a home (see
+homes.py) first tries a few more, since each costs as much as hundreds of seats.
+
+Gateways say in which zone they offered each seat. That is not enough for a seat that has had several workers,
+or whose gateway was lost before it said so. For those few, the zone is read from the result itself.
+"""
+
+from collections.abc import Iterator
+from itertools import compress
+from random import Random
+
+import numpy as np
+
+from tallyhouse.model.job import Need
+from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
+from tallyhouse.rounds.leading.presence.gateways import Session, deal
+from tallyhouse.rounds.leading.seating.homes import tasks_each
+from tallyhouse.wire import bitmaps
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.columns import among, true_at
+from tallyhouse.wire.mesh import RESULT, Report
+
+LEAST_SHARE = 0.75  # of its fair number of seats, that a zone must expect, to the nearest seat
+MOST_ADDED = 3  # gateways, to a home
+
+
+class Spread:
+    """How the zones of a need's idle workers lie over the gateways, and what each is due of so many seats."""
+
+    def __init__(self, sessions: list[Session], need: Need, idle: list[int], seats: int) -> None:
+        self._sessions, self._idle, self._seats = sessions, np.array(idle), seats
+        zones = dict.fromkeys(zone for session in sessions for zone in session.zones)
+        columns = {zone: column for column, zone in enumerate(zones)}
+        self._shares = np.zeros((len(sessions), len(columns)))  # of each gateway's workers, by zone
+        for row, session in zip(self._shares, sessions, strict=True):
+            supply = session.offers(need)
+            sizes = np.frombuffer(supply.zones, "<u2").tolist() or [supply.able]
+            for zone, size in zip(session.zones, sizes, strict=False):
+                row[columns[zone]] += size / max(1, supply.able)
+        self._least = LEAST_SHARE * seats * (self._idle @ self._shares) / max(1, sum(idle)) - 0.5
+
+    def is_fair(self, counts: list[int]) -> bool:
+        """Whether every zone can expect its share, with so many seats for each gateway."""
+        return bool((counts @ self._shares >= self._least).all())
+
+    def widen(self, counts: list[int], rng: Random) -> list[int] | None:
+        """A fair deal among these gateways and a few more: if it can be, the least busy of the same node."""
+        sessions, idle, is_used = self._sessions, self._idle, np.array(counts) > 0
+        workers, nodes = idle[:, None] * self._shares, {each.name[1] for each in compress(sessions, counts)}
+        others = [place for place, count in enumerate(counts) if idle[place] and not count]
+        others.sort(key=lambda place: (sessions[place].name[1] not in nodes, tasks_each([sessions[place]])))
+        for _ in others[:MOST_ADDED]:
+            with_each = (is_used @ workers + workers[others]) / (is_used @ idle + idle[others])[:, None]
+            lacks = (self._least - self._seats * with_each).max(axis=1, initial=0.0)
+            is_used[others.pop(int(lacks.argmin()))] = True
+            if not lacks.min() and self.is_fair(counts := deal((idle * is_used).tolist(), self._seats, rng)):
+                return counts
+        return None
+
+
+def answered_by_zone(
+    wanted: dict[int, Bitmap], session: Session, report: Report, outcomes: bytes
+) -> Iterator[tuple[int, Bitmap, bool, str]]:
+    """The wanted seats that these results have answered: each round's, by whether they count, and by zone."""
+    rows, told = np.frombuffer(report.results, RESULT), np.frombuffer(outcomes, "<u4")
+    keys = np.array(sorted(wanted), "u8")
+    picked = true_at(among(rows["key"], keys) & (told <= LAST_FAILURE))
+    seats = rows["seat"][picked].astype("i8")
+    is_near = bitmaps.contains(bitmaps.union(wanted.values()), seats)
+    picked, seats = picked[is_near], seats[is_near]
+    zones = np.frombuffer(report.result_zones, "u1")[picked]
+    groups = (np.searchsorted(keys, rows["key"][picked]) << 1 | (told[picked] < FIRST_CODE)) << 8 | zones
+    found: dict[int, Bitmap] = {}
+    for group, seat in zip(groups.tolist(), seats.tolist(), strict=True):
+        found[group] = found.get(group, 0) | 1 << seat
+    for group, answered in found.items():
+        key = keys.item(group >> 9)
+        if answered := answered & wanted[key]:
+            yield key, answered, bool(group >> 8 & 1), session.zones[group & 0xFF]

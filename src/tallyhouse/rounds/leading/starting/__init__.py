@@ -1,0 +1,1 @@
+"""Which round starts: schedules, queued inputs, rates and overload."""

@@ -1,0 +1,432 @@
+"""Promise 3: when a submitted input starts. Its deadline counts from then, so it waits here for busy slots.
+
+Jobs that need the same workers stand in one line, by priority and weighted share. The job at its head starts
+a round as soon as one of these holds:
+
+- The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
+  exist are counted, so with too few alive a round starts, and seals short on time.
+- Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
+  keeps slots from idling between tasks.
+- Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
+  That counts only once enough workers for its quorum have had a slot come free meanwhile.
+- It can save free slots no longer, a lower priority would take them, and its own open rounds will free the
+  rest in time. Its seats then wait at gateways, which give each slot to the highest priority.
+
+A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
+another line is ahead of it: see rivals.py.
+
+A job behind the head passes it when its own slots are free. Those that the head could use are first saved up
+for it, for SAVE_S whatever its priority. Jobs that pass count among the others, so they cannot keep it
+waiting for ever.
+
+A job stands aside, and saves no slots, while its rate or its throttle holds it back: see throttles.py.
+"""
+
+import bisect
+import heapq
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from tallyhouse.model.fairness import FairShares, Rank
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
+from tallyhouse.rounds.leading.presence.fleet import Fleet
+from tallyhouse.rounds.leading.quiet_rounds import Demand
+from tallyhouse.rounds.leading.starting import rivals
+from tallyhouse.rounds.leading.starting.arrears import Arrears
+from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
+from tallyhouse.rounds.leading.starting.overload import Overload
+from tallyhouse.rounds.leading.starting.rivals import Announcer, Rival
+from tallyhouse.rounds.leading.starting.schedule import may_start
+from tallyhouse.rounds.leading.starting.slots import (
+    QUEUE_S,
+    Flow,
+    has_room,
+    has_slots_to_spare,
+    may_start_now,
+    seats_lacking,
+)
+from tallyhouse.rounds.replicated.entry import Open
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.mesh import Claim, Supply
+
+ENTRY_OPENS = 200  # rounds, or panels' tags
+SMALL_SEATS = 16
+SMALL_OPENS = 2  # of so few seats, opened together, that count as one of those
+TURNS = 2  # at least, that each job in line has in one entry's openings
+SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
+PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
+
+
+@dataclass(slots=True)
+class _Line:
+    jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
+    shares: FairShares = field(default_factory=FairShares)
+    flows: dict[str, Flow] = field(default_factory=lambda: defaultdict(Flow))  # by the tags of `_parts`
+    clock_offsets: dict[int, float] = field(default_factory=dict)  # by priority, from a rank to a turn
+    claims: list[Claim] = field(default_factory=list)  # of its head
+    is_contested: bool = False  # it has rivals
+    saving_since: float = math.inf  # when the head first had to leave slots free
+    free_since: float = math.inf  # likewise for all heads in a row, while some slot was always free
+    started: float = 0.0  # a virtual time, by which lines take turns when few rounds may start
+    pass_at: float = 0.0  # when next to look for jobs that can pass it
+    stride: float = 0.0  # see rivals.team_stride. Unless it is 0, a turn is its offset alone.
+
+    def turn(self, rank: Rank) -> float:
+        return (0.0 if self.stride else rank.start) + self.clock_offsets.get(-rank.negated_priority, 0.0)
+
+    def advance(self, rank: Rank, by: float) -> None:
+        self.clock_offsets[-rank.negated_priority] = self.clock_offsets.get(-rank.negated_priority, 0.0) + by
+
+    def catch_up(self, rank: Rank, turn: float) -> None:
+        self.advance(rank, max(0.0, turn - self.turn(rank)))
+
+    def set_stride(self, rank: Rank, stride: float) -> None:
+        """The turn stays as it is."""
+        turn, self.stride = self.turn(rank), stride
+        self.advance(rank, turn - self.turn(rank))
+
+    def is_saving(self, clock: float) -> bool:
+        """Whether other jobs must leave the head the slots that it could use."""
+        return clock < self.saving_since + SAVE_S
+
+    def pop_head(self) -> None:
+        heapq.heappop(self.jobs)
+        self.saving_since = math.inf
+        for flow in self.flows.values():
+            flow.turn_at = flow.head_since = math.inf
+
+
+class Admission:
+    """For each entry, call `begin`, then `open_queued`, and then `open_at_once` for each new input."""
+
+    def __init__(
+        self,
+        jobs: Jobs,
+        fleet: Fleet,
+        overload: Overload,
+        arrears: Arrears,
+        must_wait: Callable[[JobSpec, float], bool],
+    ) -> None:
+        self._arrears = arrears
+        self._jobs, self._fleet, self._overload, self._must_wait = jobs, fleet, overload, must_wait
+        self._lines: dict[Need, _Line] = {}
+        self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
+        self._serials = itertools.count()
+        self._aside: set[int] = set()  # jobs that are out of line for now: see `_stands_aside`
+        self._cancelled: set[int] = set()  # jobs whose next inputs were withdrawn
+        self._demand: dict[Need, Demand] = {}
+        self._started = 0.0  # the virtual time of the last round that any line started
+        self._opened = 0.0
+        self._opened_by_job: Counter[int] = Counter()
+        self._announcer = Announcer()
+        self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
+
+    @property
+    def has_jobs(self) -> bool:
+        return bool(self._lines or self._aside or self._cancelled)
+
+    @property
+    def awaits_slots(self) -> bool:
+        """Whether news of free slots could start an input. It cannot for a job that stands aside."""
+        return any(line.claims for line in self._lines.values())
+
+    def review(self, job: Job) -> None:
+        spec = job.spec
+        if spec.every is None and job.queue and job.queue[0].is_withdrawn:
+            self.withdraw(job.id)
+            if job.room > 0:
+                self._cancelled.add(job.id)
+            return
+        if job.id in self._aside:
+            return
+        if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
+            return
+        self._join(self._lines.setdefault(spec.need.untimed, _Line(started=self._started)), job)
+
+    def withdraw(self, job_id: int) -> None:
+        """For a job whose definition or state has changed. Review it afterwards."""
+        self._places.pop(job_id, None)
+        self._aside.discard(job_id)
+        self._cancelled.discard(job_id)
+
+    def begin(self, demand: dict[Need, Demand]) -> None:
+        self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
+        self._rivals = {}
+        for need, part in demand.items():
+            self._demand.setdefault(need.untimed, Demand()).add(part)
+
+    def open_queued(self, clock: float) -> list[Open]:
+        for job in [self._jobs[job_id] for job_id in self._aside]:
+            if not self._stands_aside(job, clock):
+                self._aside.remove(job.id)
+                self.review(job)
+        opens: list[Open] = []
+        for need, line in sorted(self._lines.items(), key=lambda item: item[1].started):
+            for tag, part in _parts(need):
+                line.flows[tag].measure(self._fleet.total(part), clock)
+            opens += self._serve_in_order(line, clock)
+            if len(line.jobs) > 1 and clock >= line.pass_at:
+                opens += self._serve_past_head(line, clock)
+            if not line.jobs:
+                del self._lines[need]
+            if self._opened >= ENTRY_OPENS:
+                break
+        opens += self._open_withdrawn(clock)
+        claims = [claim for line in self._lines.values() for claim in line.claims]
+        if self._announcer.is_due(claims, any(line.is_contested for line in self._lines.values()), clock):
+            self._fleet.tell_gateways(claims)
+        return opens
+
+    def open_at_once(self, job: Job, clock: float) -> Open | None:
+        """For a round that can open in the entry that submits it."""
+        spec = job.spec
+        if spec.every is not None or not job.runs or spec.need.untimed in self._lines:
+            return None
+        if job.id in self._aside or job.id in self._cancelled or self._stands_aside(job, clock):
+            return None
+        if opening := self._open(job, self._fleet.choices(job, spec), _Line(), clock):
+            self._opened_by_job[job.id] += 1
+        return opening
+
+    def _stands_aside(self, job: Job, clock: float) -> bool:
+        """Whether it waits for anything but slots: memory, its leader, restored workers, or its pace."""
+        if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
+            return True
+        return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
+
+    def _open_withdrawn(self, clock: float) -> list[Open]:
+        """Such rounds need no workers, so they open even in a paused job. It is reviewed again after."""
+        opens: list[Open] = []
+        while self._cancelled and len(opens) < ENTRY_OPENS:
+            job = self._jobs[self._cancelled.pop()]
+            withdrawn = itertools.takewhile(
+                attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
+            )
+            opens += [Open(job.id, clock, 0, UNDECIDED) for _ in withdrawn]
+        return opens
+
+    def _join(self, line: _Line, job: Job) -> None:
+        spec = job.spec
+        rank = line.shares.rank(job.id, spec.priority, spec.weight, 0)  # it pays when it starts a round
+        place = self._places[job.id] = next(self._serials)
+        heapq.heappush(line.jobs, (rank, place, job.id))
+
+    def _serve_in_order(self, line: _Line, clock: float) -> list[Open]:
+        opens: list[Open] = []
+        while line.jobs:
+            rank, place, job_id = line.jobs[0]
+            if self._places.get(job_id) != place:
+                line.pop_head()
+                continue
+            job = self._jobs[job_id]
+            if self._stands_aside(job, clock):
+                line.pop_head()
+                del self._places[job_id]
+                self._aside.add(job_id)
+            elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
+                count = 1 + (self._open_more(job, choices[0], line) if len(choices) == 1 else 0)
+                opens += [opening] * count
+                line.pop_head()
+                self._rejoin(line, job, rank, count)
+            else:
+                self._claim(line, job, choices[0], clock)
+                break
+        return opens
+
+    def _claim(self, line: _Line, head: Job, need: Need, clock: float) -> None:
+        """For a head that has to wait. It saves all the slots that it is short of, and enough of others."""
+        priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head.spec)
+        parts = [(tag, part, self._supply(head, specs[tag], part)) for tag, part in _parts(need)]
+        if any(supply.free for *_, supply in parts):
+            line.saving_since = min(line.saving_since, clock)
+            line.free_since = min(line.free_since, clock)
+        else:
+            line.free_since = math.inf
+        others = [rival for _, part, _ in parts for rival in self._rivals_of(head, part)]
+        line.is_contested = bool(others)
+        weight = self._waiting_weight(line, priority) if others else head.spec.weight
+        line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
+        line.claims = []
+        for tag, part, supply in parts:
+            demand = self._demand.get(part.untimed, Demand())
+            is_short = seats_lacking(specs[tag], supply, demand, supply.room) > 0
+            enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
+            slots = rivals.ALL_SLOTS if is_short else enough
+            saves = slots if line.is_saving(clock) else 0
+            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), saves, weight))
+
+    def _waiting_weight(self, line: _Line, priority: int) -> float:
+        specs = (self._jobs[job].spec for _, place, job in line.jobs if self._places.get(job) == place)
+        return sum(spec.weight for spec in specs if spec.priority == priority)
+
+    def _rivals_of(self, job: Job, need: Need) -> list[Rival]:
+        """`need` is that of some of its seats."""
+        supply, own_line = self._fleet.total(need), job.spec.need.untimed
+        if supply.claims and (own_line, need) not in self._rivals:
+            self._rivals[own_line, need] = [
+                rival for rival in rivals.rivals_in(supply) if not self._is_of_line(rival.claim, own_line)
+            ]
+        return self._rivals.get((own_line, need), [])
+
+    def _is_of_line(self, claim: Claim, line: Need) -> bool:
+        return claim.job in self._jobs and self._jobs[claim.job].spec.need.untimed == line
+
+    def _ahead_of(self, job: Job, need: Need, line: _Line | None) -> list[Rival]:
+        """A head waits its turn only once its rivals can see its claim, by which they catch up with it."""
+        others, spec, turn, lead = self._rivals_of(job, need), job.spec, -math.inf, 0.0
+        if others and line and line.jobs:
+            rank = line.jobs[0][0]
+            line.catch_up(rank, rivals.front_turn(others, spec.priority))
+            if any(self._is_of_line(claim, spec.need.untimed) for claim, _ in self._fleet.total(need).claims):
+                turn, lead = line.turn(rank), _lead(spec, line)
+        return rivals.ahead_of(others, spec.priority, turn, lead)
+
+    def _serve_past_head(self, line: _Line, clock: float) -> list[Open]:
+        """The jobs behind the head are served in their own order, for as long as any has free slots."""
+        opens: list[Open] = []
+        line.pass_at = clock + PASS_GAP_S * len(line.jobs)
+        still_waiting = [heapq.heappop(line.jobs)]
+        head = self._jobs[still_waiting[0][-1]]
+        wanted = self._fleet.choices(head, head.spec)
+        while line.jobs:
+            rank, place, job_id = heapq.heappop(line.jobs)
+            if self._places.get(job_id) != place:
+                continue
+            job = self._jobs[job_id]
+            is_overdue = job.spec.priority < head.spec.priority and clock >= line.free_since + SAVE_S
+            saved = wanted if line.is_saving(clock) and not is_overdue else []
+            if opening := self._pass(job, saved, clock):
+                opens.append(opening)
+                self._rejoin(line, job, rank)
+            else:
+                still_waiting.append((rank, place, job_id))
+        line.jobs = sorted(still_waiting)
+        return opens
+
+    def _rejoin(self, line: _Line, job: Job, rank: Rank, count: int = 1) -> None:
+        """After it has opened so many rounds, if it can open another."""
+        spec = job.spec
+        line.shares.served(rank)
+        line.advance(rank, spec.fanout * count * line.stride)
+        line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout * count)
+        self._started = max(self._started, line.started)
+        line.started = self._started + count * cost_of(spec) / spec.weight
+        del self._places[job.id]
+        self._opened_by_job[job.id] += count
+        if self._opened_by_job[job.id] < min(len(job.queue), job.may_open):
+            self._join(line, job)
+
+    def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:
+        choices = self._fleet.choices(job, job.spec)
+        choices = [need for need in choices if not any(_share_workers(need, other) for other in saved)]
+        if not choices or self._stands_aside(job, clock):
+            return None
+        return self._open(job, choices, None, clock)
+
+    def _open(self, job: Job, choices: list[Need], line: _Line | None, clock: float) -> Open | None:
+        """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
+        specs = _specs(job.spec)
+        if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
+            return None
+        if self._overload.holds_back(job.spec):
+            return None
+        for need in choices:
+            wants, may_open = [], True
+            for tag, part in _parts(need):
+                supply = self._supply(job, specs[tag], part)
+                demand = self._demand.setdefault(part.untimed, Demand())
+                wants.append((demand, min(specs[tag].fanout, supply.able)))
+                if supply.claims and (ahead := self._ahead_of(job, part, line)):
+                    may_open &= has_slots_to_spare(specs[tag], supply, demand, ahead)
+                elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
+                    flow = line.flows[tag] if line else None
+                    may_open &= may_start_now(job, specs[tag], supply, demand, flow, clock)
+            if may_open:
+                for demand, seats in wants:
+                    demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
+                self._opened += parts_of(job.spec)
+                live = self._fleet.total(need).live
+                self._overload.started(job.spec, live)
+                self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
+                return Open(job.id, clock, live, need.version)
+        return None
+
+    def _open_more(self, job: Job, need: Need, line: _Line) -> int:
+        """How many small rounds a head opens with the one that it just has: its part of those that fit."""
+        spec, opened = job.spec, self._opened_by_job[job.id] + 1
+        supply, demand = self._supply(job, spec, need), self._demand.get(need.untimed)
+        is_plain = spec.fanout <= SMALL_SEATS and not (
+            spec.panel or (supply.claims and self._rivals_of(job, need))
+        )
+        if demand is None or not is_plain or self._fleet.throttles.paces(job):
+            return 0
+        seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
+        most = int(min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings))
+
+        def is_too_many(count: int) -> bool:
+            before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
+            fits = has_room(job, spec, supply, before, line.flows[""])
+            return not fits or bool(memory_refusal(self._jobs, job, opened + count))
+
+        count = bisect.bisect_left(range(most), True, key=is_too_many)
+        if len(line.jobs) > 1 or len(self._lines) > 1:
+            count //= TURNS * max(len(line.jobs), len(self._lines))
+        demand.add(Demand(count, count * seats))
+        self._opened += count / SMALL_OPENS
+        if count:
+            self._overload.started(spec, self._fleet.total(need).live, count)
+        return count
+
+    def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:
+        """Once a round has waited in vain for stalled workers, they count as overdue if its floor allows."""
+        supply = self._fleet.total(need)
+        if supply.stalled > supply.overdue and _ran_out_of_time(job):
+            is_spared = supply.able - supply.stalled >= spec.floor_count
+            return replace(supply, overdue=supply.stalled) if is_spared else supply
+        return supply
+
+    def _takes_what_it_saved(self, head: Job, need: Need, demand: Demand, line: _Line, clock: float) -> bool:
+        if line.is_saving(clock) or demand.blocked or demand.untried or not _frees_slots_in_time(head):
+            return False
+        in_line = (-rank.negated_priority for rank, _, _ in line.jobs)
+        elsewhere = (rival.claim.priority for rival in self._rivals_of(head, need))
+        return min(itertools.chain(in_line, elsewhere)) < head.spec.priority
+
+
+def _parts(need: Need) -> list[tuple[str, Need]]:
+    """The needs of a round's seats, each under its tag in the panel, or under "" if there is none."""
+    return [(tag, need.of(tag)) for tag in need.panel] or [("", need)]
+
+
+def _specs(spec: JobSpec) -> dict[str, JobSpec]:
+    """Under the same tags."""
+    return spec.by_tag if spec.panel else {"": spec}
+
+
+def _lead(spec: JobSpec, line: _Line) -> float:
+    """By how much a head's turn may be later than a rival's. News of the rival's takes a moment to come."""
+    seats = spec.fanout + sum(flow.turnover for flow in line.flows.values()) * QUEUE_S
+    return seats * line.stride if line.stride else seats / spec.weight
+
+
+def _share_workers(need: Need, other: Need) -> bool:
+    """For needs of one line, which have the same handler and tags."""
+    return need.version == other.version or ANY_VERSION in (need.version, other.version)
+
+
+def _ran_out_of_time(job: Job) -> bool:
+    return any(status != "complete" and took >= job.spec.deadline for status, took in job.recent[-1:])
+
+
+def _frees_slots_in_time(job: Job) -> bool:
+    """Whether a round could wait for the slots of the job's open ones, which are at least SAVE_S old."""
+    if not job.recent or job.opened == job.sealed:
+        return False
+    return 2 * min(took for _, took in job.recent) - SAVE_S <= job.spec.deadline

@@ -1,0 +1,106 @@
+"""Whether the workers of one need have the slots for a round to start. admission.py gives the rules."""
+
+import bisect
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.quiet_rounds import Demand
+from tallyhouse.rounds.leading.starting import rivals
+from tallyhouse.rounds.leading.starting.rivals import Rival
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.mesh import HELD_S, ROOM_DEPTHS, Supply
+
+QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
+SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
+TURNOVER_S = 0.25  # over which turnover is measured
+HELD_NEWS_S = 0.2  # by which `Supply.held` may be behind
+
+
+@dataclass(slots=True)
+class Flow:
+    """How the slots of one need are being taken."""
+
+    given: float = math.inf  # the last reading of Supply.given, which falls when workers leave
+    taken: float = 0.0  # the sum of its rises
+    turn_at: float = math.inf  # of `taken`, at which the head has waited its turn
+    head_since: float = math.inf  # when the head began to wait for these slots
+    sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
+    turnover: float = 0.0  # slots a second
+
+    def measure(self, supply: Supply, clock: float) -> None:
+        self.taken, self.given = self.taken + max(0.0, supply.given - self.given), supply.given
+        then, taken_then = self.sample
+        if clock - then >= TURNOVER_S:
+            self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
+
+
+def _needed(spec: JobSpec, supply: Supply) -> int:
+    seats = min(spec.fanout, supply.able)
+    return min(seats, spec.quorum_count(seats))
+
+
+def seats_lacking(spec: JobSpec, supply: Supply, demand: Demand, room: Sequence[int]) -> float:
+    """A stalled worker's slot is room for one round, and not for each of a backlog in turn.
+
+    But a round that cannot do without overdue workers would be waiting for them, and so has their slots.
+    """
+    needed = _needed(spec, supply)
+    indispensable = max(0, needed - (supply.able - supply.overdue))
+    spoken_for = min(demand.blocked, supply.stalled - indispensable)
+    return demand.untried + spoken_for + needed - _room_at(demand.rounds + 1, room)
+
+
+def _held(supply: Supply, seconds: float) -> int:
+    """The workers whose slots have all been held for so long, and some that have for half as long."""
+    place = math.floor(math.log2(seconds / HELD_S)) if seconds >= HELD_S else math.inf
+    return supply.held[int(place)] if place < len(supply.held) else 0
+
+
+def _room_at(depth: int, room: Sequence[int]) -> float:
+    """The seats that so many new rounds could have, on a straight line between two of ROOM_DEPTHS."""
+    at = bisect.bisect_right(ROOM_DEPTHS, depth) - 1
+    if at == len(ROOM_DEPTHS) - 1:
+        return room[at]
+    slope = (room[at + 1] - room[at]) / (ROOM_DEPTHS[at + 1] - ROOM_DEPTHS[at])
+    return room[at] + slope * (depth - ROOM_DEPTHS[at])
+
+
+def has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: list[Rival]) -> bool:
+    """Whether it can start without taking a slot from the rivals that are ahead of it."""
+    needed = _needed(spec, supply)
+    left_free = supply.room[-1] - demand.untried - needed
+    leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
+    room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
+    return not needed or seats_lacking(spec, supply, demand, room) <= 0
+
+
+def has_room(job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: Flow | None) -> bool:
+    """In free slots, or in the short queue at gateways."""
+    seats, lacking = min(spec.fanout, supply.able), seats_lacking(spec, supply, demand, supply.room)
+    if lacking <= 0 or not seats:
+        return True
+    if flow is None or demand.blocked + lacking > max(seats, min(supply.able, flow.turnover * QUEUE_S)):
+        return False
+    spare = supply.able - _needed(spec, supply)
+    return _has_spare_time(job) and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare
+
+
+def may_start_now(
+    job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: Flow | None, clock: float
+) -> bool:
+    """`spec` is the job's, or that of one tag in its panel."""
+    if has_room(job, spec, supply, demand, flow):
+        return True
+    if flow is None:
+        return False
+    needed = _needed(spec, supply)
+    spare = supply.able - needed
+    flow.turn_at = min(flow.turn_at, flow.taken + demand.blocked + demand.untried + needed)
+    flow.head_since = min(flow.head_since, clock)
+    return flow.taken >= flow.turn_at and _held(supply, clock - flow.head_since - HELD_NEWS_S) <= spare
+
+
+def _has_spare_time(job: Job) -> bool:
+    return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline

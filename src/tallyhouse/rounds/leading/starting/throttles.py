@@ -1,0 +1,174 @@
+"""Holds submitted inputs to their job's `rate`, and to its throttle, and says why.
+
+A job has a throttle only from its first trouble. None is logged, so a new leader learns them again.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.leading.closing.samples import end_of_error
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.quiet import QuietRound
+from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
+from tallyhouse.rounds.leading.starting.throttle import Pace, Throttle, is_most
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.text import counted, printable
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import job_of, round_key
+
+FORGET_S = 60.0  # after which an unused throttle is dropped
+MESSAGE_CHARS = 300
+TRIAL_ROUNDS = 16  # in which a version may fail before its job slows down, as many as `map` tries it with
+_TRACEBACK_LINES = " ", "Traceback (", "During handling of", "The above exception", "The deadline left"
+
+
+class Throttles:
+    def __init__(
+        self, machine: Machine, served: Callable[[Job], list[str | None]], bad_inputs: BadInputs
+    ) -> None:
+        """`served` gives the versions that a job could use."""
+        self._machine, self._served, self._bad_inputs = machine, served, bad_inputs
+        self._by_job: dict[int, Throttle] = {}
+        self._paces: dict[int, tuple[float, Pace]] = {}  # of the jobs with a `rate`, each with that rate
+        self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
+        self._tidied_at = -math.inf
+
+    @property
+    def slowed_jobs(self) -> int:
+        jobs = self._machine.jobs
+        return sum(bool(self.slowdown(jobs[job_id])) for job_id in self._by_job if job_id in jobs)
+
+    def paces(self, job: Job) -> bool:
+        """Whether each of its inputs may have to wait for the last."""
+        return bool(job.spec.rate) or job.id in self._by_job
+
+    def holds(self, job: Job, clock: float) -> bool:
+        """Whether the job's next input must wait."""
+        if job.spec.rate and clock < self._pace(job.id, job.spec.rate, clock).next_at:
+            return True
+        return job.id in self._by_job and self._by_job[job.id].holds(clock)
+
+    def started(self, job: Job, number: int, clock: float) -> None:
+        if job.spec.rate:
+            self._pace(job.id, job.spec.rate, clock).spend(job.spec.fanout, job.spec.rate, clock)
+        if throttle := self._by_job.get(job.id):
+            place = number - job.opened - 1
+            is_bad = place < len(job.queue) and self._bad_inputs.failed_alone(job.id, job.queue[place].key)
+            throttle.started(number, job.spec.fanout, clock, is_probe=not is_bad)
+
+    def note_retries(self, open_round: OpenRound, seats: Bitmap, error: bytes, clock: float) -> None:
+        self._note_trouble(open_round, seats, 0, error, clock)
+
+    def note_results(self, open_round: OpenRound, new_errors: list[str], clock: float) -> None:
+        table, round_ = open_round.seats, open_round.round
+        failed = table.failures.get(Code.HANDLER_ERROR, 0) & ~table.fresh
+        if failed and any(is_most(failed, part) for part in _parts(open_round)):
+            job = self._machine.jobs[job_of(round_.key)]
+            self._bad_inputs.note_failed(round_, round_key(job.id, job.opened))
+        elif table.fresh and all(table.fresh & part for part in _parts(open_round)):
+            self._bad_inputs.note_answered(round_)
+        if failed and round_ not in self._bad_inputs and not self._is_on_trial(open_round):
+            self._note_trouble(open_round, 0, failed, new_errors[-1] if new_errors else "", clock)
+        if throttle := self._by_job.get(job_of(round_.key)):
+            answered = table.fresh | table.failures.get(Code.ABSTAINED, 0)
+            throttle.note_answers(round_.number, _parts(open_round), answered, clock)
+
+    def is_slowed(self, job_id: int) -> bool:
+        return job_id in self._by_job and not self._by_job[job_id].is_free
+
+    def reset(self, job_id: int) -> None:
+        del self._by_job[job_id]
+
+    def note_quiet(self, rounds: list[QuietRound], clock: float) -> None:
+        """They have new results, and no failure."""
+        for quiet in rounds if self._by_job else ():
+            if throttle := self._by_job.get(job_of(quiet.round.key)):
+                throttle.note_answers(quiet.round.number, [quiet.bundle.seats], quiet.fresh, clock)
+        by_key = {quiet.round.key: quiet.round for quiet in rounds}
+        for key in {job_of(key): key for key in sorted(by_key)}.values():
+            self._bad_inputs.note_answered(by_key[key])
+
+    def slowdown(self, job: Job) -> str:
+        """How its tasks' trouble holds the job back, or ""."""
+        return self.trouble(job) if job.queue or job.opened > job.sealed else ""
+
+    def trouble(self, job: Job) -> str:
+        """Likewise, even if it has no work left to hold back, as when an outage has failed it all."""
+        throttle = self._by_job.get(job.id)
+        if throttle is None or throttle.is_free:
+            return ""
+        if throttle.probing_since is None:
+            tasks = counted(round(throttle.rate), "task")
+            how = f"it has slowed to {tasks} a second, as tasks asked to retry or failed"
+        else:
+            how = "its tasks all fail or ask to retry, so it starts only probes until one succeeds"
+        if isinstance(throttle.error, bytes):
+            throttle.error = end_of_error(throttle.error)
+        return f"{how}. The latest said: {said}" if (said := gist(throttle.error)) else how
+
+    def explain(self, job: Job) -> str:
+        """Why its inputs wait, if that is for its throttle or its rate. Otherwise ""."""
+        rate, clock = job.spec.rate, self._machine.clock
+        is_at_rate = rate and job.queue and self._pace(job.id, rate, clock).next_at > clock
+        throttle, open_rounds = self._by_job.get(job.id), range(job.sealed + 1, job.opened + 1)
+        is_felt = throttle and (job.queue or any(map(throttle.had_trouble, open_rounds)))
+        slowdown = self.slowdown(job) if is_felt else ""
+        return slowdown or (job.spec.rate_limit if is_at_rate else "")
+
+    def tidy(self, clock: float) -> None:
+        if clock >= self._tidied_at + FORGET_S:
+            self._tidied_at, unused_at = clock, clock - FORGET_S
+            self._by_job = {id: each for id, each in self._by_job.items() if each.active_at > unused_at}
+            self._paces = {id: each for id, each in self._paces.items() if each[1].next_at > unused_at}
+            self._trials = {name: rounds for name, rounds in self._trials.items() if name[0] in self._by_job}
+
+    def _pace(self, job_id: int, rate: float, clock: float) -> Pace:
+        """When the rate changes, the tasks that have yet to be waited for are waited for at the new one."""
+        old_rate, pace = self._paces.get(job_id) or (rate, Pace())
+        if rate != old_rate and pace.next_at > clock:
+            pace.next_at = clock + (pace.next_at - clock) * old_rate / rate
+        self._paces[job_id] = rate, pace
+        return pace
+
+    def _is_on_trial(self, open_round: OpenRound) -> bool:
+        """Whether its version may just be broken. The cure is then another version: see setbacks.py.
+
+        If the job goes on with it all the same, or every version fails, only slowing down is left.
+        """
+        job, version = self._machine.jobs[job_of(open_round.round.key)], open_round.need.version
+        if version == job.last_version or len(self._served(job)) <= 1:
+            return False
+        failed = self._trials.setdefault((job.id, version), set())
+        if len(failed) < TRIAL_ROUNDS:
+            failed.add(open_round.round.number)
+        return open_round.round.number in failed
+
+    def _note_trouble(
+        self, open_round: OpenRound, refused: Bitmap, failed: Bitmap, error: str | bytes, clock: float
+    ) -> None:
+        job = self._machine.jobs[job_of(open_round.round.key)]
+        if job.id not in self._by_job:
+            self._by_job[job.id] = Throttle(job.spec.fanout, job.opened, partial(self._rounds_since, job))
+        throttle = self._by_job[job.id]
+        throttle.note_trouble(open_round.round.number, _parts(open_round), refused, failed, clock)
+        throttle.error = error or throttle.error
+
+    def _rounds_since(self, job: Job, since: float) -> int:
+        """A round stays in memory for some seconds after its seal, which is long enough."""
+        number, rounds = job.opened, self._machine.rounds
+        while (round_ := rounds.get(round_key(job.id, number))) and round_.started > since:
+            number -= 1
+        return job.opened - number
+
+
+def _parts(open_round: OpenRound) -> list[Bitmap]:
+    return list(open_round.panel.seats.values()) if open_round.panel else [open_round.seats.seats]
+
+
+def gist(error: str) -> str:
+    """An error's messages on one printable line, without the frames of its traceback."""
+    lines = [line for line in error.splitlines() if line and not line.startswith(_TRACEBACK_LINES)]
+    return printable("; ".join(lines)[:MESSAGE_CHARS])

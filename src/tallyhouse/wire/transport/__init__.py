@@ -1,0 +1,1 @@
+"""Connections: sockets, TLS, proxies and authenticated links. They carry any protocol's frames."""

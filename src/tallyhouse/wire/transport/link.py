@@ -1,0 +1,391 @@
+"""An authenticated asyncio connection that carries one-way notices and calls with replies."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Awaitable, Callable
+from functools import cache
+from time import monotonic
+from typing import Any, cast
+
+import msgspec
+from msgspec import Raw, Struct
+from msgspec.msgpack import Decoder, encode
+
+from tallyhouse import errors, limits
+from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.values import text_fault
+from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.transport.handshakes import serve
+from tallyhouse.wire.transport.names import resolve
+from tallyhouse.wire.transport.preamble import GroupListener, connect_to_group
+from tallyhouse.wire.transport.proxy import Proxy
+from tallyhouse.wire.transport.tcp import tcp_info
+
+GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
+GREET_S = 3.0
+NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
+BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
+GATHER_BYTES = 4096  # a larger frame is written at once
+SERIAL_BYTES = 32  # at most, around a call in its frame
+CALLS = 20_000  # being answered for one peer
+
+log = logging.getLogger(__name__)
+
+_strangers: "dict[Link, None]" = {}  # this process's accepted links that have not greeted, oldest first
+
+
+class Greeting(Struct, kw_only=True):
+    protocol: int = LINK_PROTOCOL
+    token: str
+    role: str = "client"  # between nodes: replica, gateway, front or watcher
+    node: str = ""  # the caller's node
+    index: int = 0  # which of that node's gateways
+    to: str = ""  # the node that it means to reach, if it cares
+    group: int = 0  # and which of its replicas
+    born: int = 0  # and which shard of that number, as in the view
+    joined: tuple[int, int] = (0, 0)  # which nodes of their names the caller and `to` are, as in the view
+
+
+@cache
+def decoder(kind: Any) -> Decoder[Any]:
+    return Decoder(kind)
+
+
+def _encode_call(call: Any) -> Raw:
+    """Its arguments are a user's, who may give what MessagePack cannot hold."""
+    try:
+        return Raw(encode(call))
+    except UnicodeEncodeError as error:
+        raise Invalid(text_fault(error)) from None
+    except OverflowError:
+        raise Invalid("a whole number must fit in 64 bits") from None
+    except TypeError as error:
+        raise Invalid(f"bad argument: {error}") from None
+
+
+class Handler:
+    """What one end does with its links. Override what applies."""
+
+    notices: Any = None  # the union of one-way messages that it takes
+    calls: Any = None  # and of calls
+    frame_bytes = limits.LINK_FRAME_BYTES
+
+    def admit(self, link: "Link") -> None:
+        """Check `link.greeting` on a server, raising a TallyhouseError to refuse."""
+
+    def frame_limit(self, link: "Link") -> int:
+        """For a link that it has admitted."""
+        return self.frame_bytes
+
+    def opened(self, link: "Link") -> None: ...
+
+    def closed(self, link: "Link") -> None: ...
+
+    def notice(self, link: "Link", message: Any) -> None: ...
+
+    def receiving(self, link: "Link") -> None:
+        """A part of a frame has come."""
+
+    def answer(self, link: "Link", call: Any) -> Awaitable[Any]:
+        raise ProtocolError("this end takes no calls")
+
+
+class Link(asyncio.Protocol):
+    greeting: Greeting
+
+    def __init__(self, handler: Handler, greeting: Greeting | None = None) -> None:
+        """The end that dials gives a greeting; the end that listens gets one."""
+        loop = asyncio.get_running_loop()
+        self.handler = handler
+        self.open = False
+        self.heard = self.sent = monotonic()
+        self.settled = asyncio.Event()  # it has opened, or ended
+        self.ended: asyncio.Future[TallyhouseError] = loop.create_future()
+        self._dials = greeting is not None
+        if greeting is not None:
+            self.greeting = greeting
+        self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
+        self._timer: asyncio.TimerHandle | None = None
+        self._serial = 0
+        self._unsent: list[bytes] = []
+        self._oversize_bytes = 0  # its largest frame past the usual limit, which the backlog must hold too
+        self._asked: dict[int, asyncio.Future[Raw]] = {}
+        self._answering: dict[int, asyncio.Task[None]] = {}
+
+    @property
+    def backlog(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    @property
+    def resends(self) -> int:
+        """How often in a row the kernel has sent the same bytes again, each time after twice the wait."""
+        return tcp_info(self._transport).resends
+
+    @property
+    def round_trip_s(self) -> float:
+        """The kernel's running mean, or 0 if it has none."""
+        return tcp_info(self._transport).round_trip_us / 1e6
+
+    @property
+    def least_round_trip_s(self) -> float:
+        return tcp_info(self._transport).least_round_trip_us / 1e6
+
+    @property
+    def answering(self) -> int:
+        return len(self._answering)
+
+    @property
+    def is_receiving(self) -> bool:
+        return self.open and bool(self._splitter.rest)
+
+    def send(self, message: Any) -> None:
+        self._write(NOTICE, message)
+
+    def beat(self) -> None:
+        self._write(BEAT, None)
+
+    async def call(self, call: Any, reply: Any = Raw) -> Any:
+        """The reply, decoded as that type. Raises the peer's error, or Unavailable if the link ends."""
+        if not self.open:
+            raise Unavailable("the connection is closed")
+        encoded = _encode_call(call)
+        if self.greeting.role == "client":  # or the node would end the link, and every call on it
+            what = "the call, with any definition or input,"
+            limits.check_size(what, len(encoded) + SERIAL_BYTES, limits.CALL_BYTES)
+        serial = self._serial = self._serial + 1
+        future = self._asked[serial] = asyncio.get_running_loop().create_future()
+        try:
+            self._write(CALL, (serial, encoded))
+            raw = await future
+        finally:
+            if self._asked.pop(serial, None):
+                self._write(CANCEL, serial)
+        return raw if reply is Raw else decode(decoder(reply), raw)
+
+    def close(self, error: TallyhouseError | None = None) -> None:
+        """End the link, telling the peer the error if one is given."""
+        if self.ended.done():
+            return
+        self._flush()
+        if error is not None:
+            self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
+        if error is None or not self.open:  # or else a reset could overtake the reason, so the peer closes
+            self._transport.close()
+        asyncio.get_running_loop().call_later(GREET_S, self._transport.abort)
+        self._end(error or Unavailable("the connection was closed"))
+
+    def greet(self) -> None:
+        """For the end that dials, once its connect has returned.
+
+        Until then the link must not open: if the connect is cancelled, uvloop drops the socket in silence.
+        """
+        if not self.ended.done():
+            self._limit_greeting()
+            self._transport.write(frame(GREET, encode(self.greeting)))
+            asyncio.get_running_loop().call_later(NUDGE_S, self._nudge)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._dials:
+            return
+        self._limit_greeting()
+        _strangers[self] = None
+        if len(_strangers) > limits.STRANGERS:
+            next(iter(_strangers)).close(Unavailable("too many connections have sent no greeting"))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
+
+    def data_received(self, data: bytes) -> None:
+        if self.ended.done():
+            return
+        self.heard = monotonic()
+        try:
+            for kind, _, payload in self._splitter.feed(data):
+                if not self.ended.done():
+                    self._receive(kind, payload)
+            if self.is_receiving:
+                self.handler.receiving(self)
+        except TallyhouseError as error:
+            self.close(error)
+
+    def _limit_greeting(self) -> None:
+        late = Unavailable("the greeting took too long")
+        self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
+
+    def _nudge(self) -> None:
+        if not self.settled.is_set() and not self._transport.is_closing():
+            self._transport.write(frame(BEAT))
+            asyncio.get_running_loop().call_later(NUDGE_S, self._nudge)
+
+    def _receive(self, kind: int, payload: bytes) -> None:
+        if kind == CLOSE:
+            name, text = decode(decoder(tuple[str, str]), payload)
+            self._end(errors.by_name(name)(text))
+            self._transport.close()
+        elif not self.open:
+            self._greeted(kind, payload)
+        elif kind == NOTICE and self.handler.notices:
+            self.handler.notice(self, decode(decoder(self.handler.notices), payload))
+        elif kind == CALL and self.handler.calls:
+            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            if serial in self._answering:
+                raise ProtocolError("a call's number is already in use")
+            self._answering[serial] = asyncio.create_task(self._answer(serial, raw))
+        elif kind == REPLY:
+            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            if (future := self._asked.pop(serial, None)) and not future.done():
+                future.set_result(raw)
+        elif kind == FAIL:
+            serial, name, text = decode(decoder(tuple[int, str, str]), payload)
+            if (future := self._asked.pop(serial, None)) and not future.done():
+                future.set_exception(errors.by_name(name)(text))
+        elif kind == CANCEL:
+            if task := self._answering.pop(decode(decoder(int), payload), None):
+                task.cancel()
+        elif kind != BEAT:
+            raise ProtocolError(f"unexpected frame type {kind}")
+
+    def _greeted(self, kind: int, payload: bytes) -> None:
+        if kind != (READY if self._dials else GREET):
+            raise ProtocolError(f"expected a greeting, not frame type {kind}; is this the right port?")
+        if not self._dials:
+            check_protocol(payload, LINK_PROTOCOL)
+            self.greeting = decode(decoder(Greeting), payload)
+            self.handler.admit(self)
+            self._splitter.limit = self.handler.frame_limit(self)
+            self._transport.write(frame(READY))
+        self.open = True
+        self._settle()
+        self.handler.opened(self)
+
+    async def _answer(self, serial: int, raw: Raw) -> None:
+        try:
+            try:
+                call = decoder(self.handler.calls).decode(raw)
+            except (msgspec.DecodeError, ValueError, RecursionError) as error:
+                raise Invalid(str(error)) from None
+            if len(self._answering) > CALLS:
+                kind = Unavailable if getattr(call, "resent", False) else Overloaded  # it may have been taken
+                raise kind(f"over {CALLS:,} calls at once on one connection")
+            self._write(REPLY, (serial, await self.handler.answer(self, call)))
+        except TallyhouseError as error:
+            self._write(FAIL, (serial, type(error).__name__, str(error)))
+        except Exception:
+            log.exception("a call failed")
+            self._write(FAIL, (serial, "TallyhouseError", "internal error; see the node's log"))
+        finally:
+            self._answering.pop(serial, None)
+
+    def _write(self, kind: int, message: Any) -> None:
+        if not self.open or self._transport.is_closing():
+            return
+        if self.backlog > BACKLOG_BYTES + self._oversize_bytes:
+            asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
+        else:
+            self.sent = monotonic()
+            self._unsent.append(frame(kind, encode(message)))
+            if (size := len(self._unsent[-1])) > limits.LINK_FRAME_BYTES:
+                self._oversize_bytes = max(self._oversize_bytes, size)
+            if kind == NOTICE or size > GATHER_BYTES:
+                self._flush()
+            elif len(self._unsent) == 1:
+                asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        """The calls and replies of one turn of the loop share a write, and so wake the peer once."""
+        frames, self._unsent = self._unsent, []
+        if frames and not self._transport.is_closing():
+            self._transport.write(b"".join(frames))
+
+    def _settle(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self.settled.set()
+        _strangers.pop(self, None)
+
+    def _end(self, error: TallyhouseError) -> None:
+        if self.ended.done():
+            return
+        was_open, self.open = self.open, False
+        self.ended.set_result(error)
+        self._settle()
+        self._splitter.rest = bytearray()
+        for task in self._answering.values():
+            task.cancel()
+        for future in self._asked.values():
+            if not future.done():
+                future.set_exception(type(error)(*error.args))
+        self._asked.clear()
+        if was_open:
+            self.handler.closed(self)
+
+
+async def dial(
+    where: tuple[str, int],
+    tls: ssl.SSLContext | None,
+    greeting: Greeting,
+    handler: Handler,
+    group: int | None = None,
+    proxy: Proxy | None = None,
+) -> Link:
+    """An open link, or the peer's refusal, or Unavailable. The replicas' port needs a group."""
+    try:
+        link = await _connect(*where, group, tls, proxy, lambda: Link(handler, greeting))
+    except OSError as error:
+        raise Unavailable(f"cannot reach {where[0]}:{where[1]}: {reason_for(error)}") from error
+    link.greet()
+    try:
+        await link.settled.wait()
+    except asyncio.CancelledError:
+        link.close()
+        raise
+    if not link.open:
+        raise link.ended.result()
+    return link
+
+
+async def _connect(
+    host: str,
+    port: int,
+    group: int | None,
+    tls: ssl.SSLContext | None,
+    proxy: Proxy | None,
+    new_link: Callable[[], Link],
+) -> Link:
+    """Try each of the host's addresses. A slow name server does not count against the time for that."""
+    connect, name = asyncio.get_running_loop().create_connection, host if tls else None
+    first_host, first_port = (proxy.host, proxy.port) if proxy else (host, port)
+    failure = OSError(f"{first_host} has no address")
+    for address in await resolve(first_host):
+        try:
+            async with asyncio.timeout(GREET_S):
+                sock = await connect_to_group((address, first_port), group)
+                if proxy:
+                    await proxy.tunnel(sock, host, port)
+                _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
+            return link
+        except OSError as error:
+            if not isinstance(failure, ssl.SSLError):  # which says more than that another address is closed
+                failure = error
+    raise failure
+
+
+def reason_for(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is not trusted: {error.verify_message}"
+    if isinstance(error, TimeoutError):
+        return "timed out"
+    return error.strerror or str(error) or "the peer closed the connection"
+
+
+async def listen(where: tuple[str, int], tls: ssl.SSLContext | None, handler: Handler) -> asyncio.Server:
+    return await serve(where, lambda: Link(handler), tls, GREET_S, limits.STRANGERS)
+
+
+def listen_as_group(
+    where: tuple[str, int], group: int, tls: ssl.SSLContext | None, handler: Handler
+) -> GroupListener:
+    """For the links to that port that name this group. The node's porter accepts them."""
+    return GroupListener(where, group, lambda: Link(handler), tls, GREET_S)
