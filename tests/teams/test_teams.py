@@ -86,3 +86,18 @@ def test_the_audit_names_the_token_behind_each_change_through_a_lost_leader_and_
         cluster.wait()
     own = Api(cluster, breaker)("GET", "/v1/audit")
     assert [(each["token"], each["action"]) for each in own] == of_job
+
+
+def test_an_admin_is_told_when_a_name_could_mean_either_of_two_jobs(cluster):
+    with (
+        th.connect(profile_of(cluster, "submitter", "evals")) as team,
+        th.connect(cluster.profile("admin")) as admin,
+    ):
+        with_no_team = admin.job("evals::twofold", **GRADES)
+        assert admin.job("evals::twofold").info().spec.team == ""
+        teams_own = team.job("twofold", **GRADES)
+        with pytest.raises(th.Conflict, match="names both"):
+            admin.job("evals::twofold")
+        with_no_team.delete()
+        assert admin.job("evals::twofold").info().spec.team == "evals"
+        teams_own.delete()

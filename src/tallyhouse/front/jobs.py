@@ -39,14 +39,23 @@ class Jobs:
         self._router = router
 
     async def open(self, call: OpenJob, viewer: Viewer) -> JobInfo | int:
-        """One who sees all teams finds any job as TEAM::NAME, unless one with no team has that name."""
+        """One who sees all teams finds any job as TEAM::NAME, which may also name one with no team."""
         team, is_qualified, name = call.name.partition(QUALIFIER)
         if viewer is not None or call.spec is not None or not (team and is_qualified and name):
             return await self._open(call, viewer or "")
-        with contextlib.suppress(NotFound, Invalid):
-            return await self._open(call, "")
-        check_team(team)
-        return await self._open(replace(call, name=name), team)
+        try:
+            with_no_team = await self._open(call, "")
+        except (NotFound, Invalid):
+            check_team(team)
+            return await self._open(replace(call, name=name), team)
+        try:
+            await self._open(replace(call, name=name), team)
+        except (NotFound, Invalid):
+            return with_no_team
+        raise Conflict(
+            f"{call.name!r} names both a job with no team and job {name!r} of team {team!r}; "
+            "use a submitter's token, with that team or with none"
+        )
 
     async def _open(self, call: OpenJob, team: str) -> JobInfo | int:
         check_name("a job's name", call.name)
