@@ -260,6 +260,8 @@ class Intake:
             best, rounds = await self._round_for(job, call, key, last)
             if best is not None and call.only_finds:
                 return best.round
+            if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
+                best = None
             if best is not None:
                 if best.status in ("complete", "partial"):
                     self._leader().fleet.bad_inputs.note_graded(job.id)

@@ -155,7 +155,14 @@ class Jobs(dict[int, Job]):
             self._remember(job, call.request, call.input_hash, command.round, clock)
         return command.round
 
+    def passes_over(self, job: Job, number: int, call: Submit) -> bool:
+        """A call that would ask again after a short round does not join one that a cancel has stopped."""
+        round_ = self.open.get(round_key(job.id, number))
+        return bool(call.retry and round_ and round_.stopped_with)
+
     def _share_open(self, job: Job, number: int, call: Submit) -> None:
+        if self.passes_over(job, number, call):
+            raise _look_again()
         if self.format > 4 and (round_ := self.open.get(round_key(job.id, number))):
             self.originals.keep([round_.key])
             round_.asked = replace(round_.asked, owners=owners_with(round_.asked, call))
