@@ -14,7 +14,7 @@ from tallyhouse.client.retries import ASKS, Retries
 def seal(status="short", closed_by="deadline", **counts):
     """Of a round with three seats and a floor of two."""
     usual = dict.fromkeys(["silent", "failed", "unoffered", "waiting", "unknown"], 0)
-    usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1}
+    usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1, "disrupted": False}
     return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)
 
 
@@ -143,3 +143,9 @@ def test_a_reported_outage_counts_only_if_the_seal_shows_lost_seats(lost, is_ask
     retries.note_outage()
     retries.sealed(item, seal("partial", **lost))
     assert bool(retries.sendable) == is_asked_again
+
+
+@pytest.mark.parametrize(("disrupted", "failed", "asks"), [(True, 0, 2), (False, 0, 1), (True, 2, 1)])
+def test_running_seats_are_asked_again_only_if_the_cluster_cost_them_time(disrupted, failed, asks):
+    seals = iter([seal(disrupted=disrupted, failed=failed), seal("complete")])
+    assert run(1, lambda key, company: next(seals))[1] == {"0": asks}

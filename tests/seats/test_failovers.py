@@ -119,3 +119,20 @@ def test_a_leader_names_zones_however_many_have_come_and_gone():
         bench.workers.remove(worker)
         bench.run(0.02)
     assert [list(seal.zones) for seal in bench.seals] == [[zone] for zone in zones]
+
+
+@pytest.mark.parametrize("fault", [None, "before", "election", "gateway"])
+def test_a_short_seal_says_whether_the_cluster_had_a_fault_while_it_was_open(fault):
+    bench = Bench(fanout=2, floor=1.0, deadline=10)
+    bench.hire("bc", work_s=60)
+    elect(bench, fault == "before")
+    bench.run(5)
+    bench.submit()
+    bench.run(1)
+    elect(bench, fault == "election")
+    if fault == "gateway":
+        bench.nodes["b"].kill()
+    bench.run(10)
+    [seal] = bench.seals
+    assert (seal.status, seal.closed_by) == ("short", "deadline")
+    assert seal.disrupted == (fault in ("election", "gateway"))

@@ -2,7 +2,7 @@
 
 A round can miss its quorum through its input or through the fleet, and only the fleet's faults are worth
 another round. It goes by the seal. Failed seats and slow workers point at the input. Seats that never ran,
-or too few eligible workers, point at the fleet.
+too few eligible workers, or a fault of the cluster's own, point at the fleet.
 
 Lost workers could be either. An input that ends its worker's process also takes along the other tasks that
 ran there, and those would fail again for as long as they were asked in its company. So inputs that use up
@@ -118,7 +118,7 @@ class Retries:
             self._unsent.appendleft(item)
         elif seal.status == "short" and _may_have_lost_workers(item, seal):
             self._lost_workers(item, seal)
-        elif _fleet_was_missing(seal) or self._lost_seats_to_outage(item, seal):
+        elif _fleet_was_missing(seal) or _was_disrupted(seal) or self._lost_seats_to_outage(item, seal):
             self._unsent.append(item)
         elif self._met_slowdown(item) and not (item.had_fair_ask and seal.failed):
             self.aside.append(item)
@@ -230,6 +230,10 @@ def _fleet_was_missing(seal: SealRecord) -> bool:
     """A lack of workers explains failed seats too, since a program that is ending may fail its tasks."""
     has_idle_seats = seal.status == "short" and bool(seal.unoffered or seal.waiting)
     return seal.eligible < seal.floor or (has_idle_seats and not _handlers_failed(seal))
+
+
+def _was_disrupted(seal: SealRecord) -> bool:
+    return seal.disrupted and not _handlers_failed(seal)
 
 
 def _handlers_failed(seal: SealRecord) -> bool:

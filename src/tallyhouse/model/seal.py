@@ -85,6 +85,7 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     # A seal of format 4 ends here.
     benched: int = 0  # matching live workers that were benched or draining, if it lacked workers as it sealed
     stuck: int = 0  # likewise, those whose every slot held a task past its deadline
+    disrupted: bool = False  # it was short at its deadline, and the cluster had a fault while it was open
 
     @property
     def short_tags(self) -> list[str]:

@@ -108,7 +108,8 @@ def causes(seal: SealRecord, spec: JobSpec) -> list[str]:
         return ["Its input was withdrawn by a cancel before it started. Submit it again to have it graded."]
     groups = sorted([*_owed(seal), *_out_of_the_base(seal, spec)], key=lambda group: -group[0])
     by_label = [f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats]
-    return [*short_tag_causes(seal), *_suspect_input(seal), *by_label]
+    fault = ["The cluster had a fault while it was open, which may have cost it time."] * seal.disrupted
+    return [*short_tag_causes(seal), *_suspect_input(seal), *by_label, *fault]
 
 
 def _running(seal: SealRecord) -> int:
@@ -152,7 +153,7 @@ def _owed(seal: SealRecord) -> Iterator[tuple[int, str]]:
     limited = "as at a rate limit or an outage of what the handler calls"
     yield seal.retrying, f"still running at {deadline} after asking to retry, {limited}."
     running -= seal.retrying
-    if seal.waiting or seal.unknown or seal.retried or seal.retrying:
+    if seal.waiting or seal.unknown or seal.retried or seal.retrying or seal.disrupted:
         yield running, f"still running at {deadline}, perhaps after a late start."
     else:
         hangs = "None answered, so see whether the handler hangs before you raise the deadline."

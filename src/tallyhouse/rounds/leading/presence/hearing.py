@@ -10,6 +10,7 @@ It runs no further than the greeted time (see outlook.py), and three things hold
   in time may have to find its way again. Upsets that never end hold it for three graces at most.
 """
 
+import math
 from collections import deque
 
 from tallyhouse.timers import LONGEST_GRACE_S, grace_s
@@ -40,6 +41,10 @@ class Stops:
             (first, last), (start, end) = stops[:2]
             stops[:2] = [(start - (last - first), end)]
 
+    @property
+    def last_end(self) -> float:
+        return self._stops[-1][1] if self._stops else -math.inf
+
     def before(self, time: float, seconds: float) -> float:
         """The latest moment from which the clock had run for so long by that time."""
         for start, end in reversed(self._stops):
@@ -59,6 +64,10 @@ class Hearing:
         self._lossy.add(start, end)
         if is_deaf:
             self._deaf.add(start, end)
+
+    @property
+    def deaf_until(self) -> float:
+        return self._deaf.last_end
 
     def upset(self, greeted: float, at: float) -> None:
         upsets = self._upsets

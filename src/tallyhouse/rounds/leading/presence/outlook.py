@@ -37,6 +37,10 @@ class Outlook(NamedTuple):
     is_split: bool = False  # nodes that it has lost may have kept their workers: see splits.py
     hearing: Hearing = Hearing()
 
+    def had_fault_since(self, time: float) -> bool:
+        """Whether the shard has changed its leader, lost a gateway or been unable to hear."""
+        return self.outage or max(self.lost_at, self.hearing.deaf_until) > time
+
     def expects_workers(self, patience: float) -> bool:
         """Whether workers may exist that no gateway is reporting."""
         in_grace = self.greeted < self.lost_at + grace_s(patience)
