@@ -99,7 +99,7 @@ SEEDS ?= 0 1999
 sim: .venv/.dev
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.sim.system $(SEEDS)
 
-# Every ordered choice of DEPTH faults in a few small scenes: see docs/search.md.
+# Every ordered choice of DEPTH faults in a few small scenes: see tests/search/__main__.py.
 DEPTH ?= 2
 search: .venv/.dev
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.search run --depth $(DEPTH)

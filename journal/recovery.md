@@ -1,6 +1,6 @@
 # Recovery is an election that everyone must vote in
 
-docs/recovery.md has the rules and the safety argument. This is how they were reached.
+`consensus/__init__.py` has the rules and the safety argument. This is how they were reached.
 
 ## Problem
 

@@ -1,4 +1,48 @@
-"""The exhaustive search of small cases: see docs/search.md."""
+"""Tries every ordered choice of two faults on a round with two seats, and checks how the round seals.
+
+    python -m tests.search run --scene waiting    one scene; --stride 7 tries a seventh of its cases
+    python -m tests.search replay waiting kill-gateway-a@0.5 kill-node-b@4    one case, with its trace
+
+A run that fails prints the first failure's trace, and then a replay command for each set of faults that
+fails.
+
+A case has the real cores of a shard, three gateways, two or three workers and perhaps a relay, on a made-up
+clock. Each message takes 10 ms, and an election 0.3 s. The search judges only seals. It does not run
+consensus, sockets or TLS.
+
+The round needs every live worker's answer. One worker answers at once, and the other, the **subject**, is
+slow. If the subject's seat ever leaves the base, the round seals without it.
+
+The scenes, and when their faults strike:
+
+- `dealing`: while the seats and tasks are on their way.
+- `running`: while the task runs, under a deadline of 10 s. Other scenes have 60 s.
+- `unlucky`: while the task runs. Each dialer pauses for as long as it may, and picks a frozen node if it can.
+- `answering`: while the result is on its way.
+- `bulky`: while six results of 1 MiB wait for a slow log.
+- `waiting`: while the seat waits for the subject's only slot.
+- `spare`: as the seats are dealt, just before a third worker joins.
+- `killed`, `frozen`: before and after the subject dies. Its seat must leave the base.
+
+Each scene has a twin, such as `relayed-dealing`, in which the subject has a relay.
+
+`tests/search/faults.py` names the faults, which strike gateways, nodes, relays, workers, connections and the
+leader. The first strikes at one of its scene's points in time. The next strikes at a later point, or up to 3
+s afterwards.
+
+Verdicts:
+
+- `passed`: Each seal's base has a seat for every live worker, and came in time. It passes.
+- `excused`: A seat left the base after the worker's own trouble had kept it away for over 2.7 s. It passes.
+- `moot`: The last fault had nothing to strike, or the round had sealed. It passes.
+- `dropped`: A live worker's seat left the base though it was back within 3 s. It fails.
+- `stranded`: It left the base after the coordinator's faults had kept the worker away for over 3 s. It fails.
+- `stuck`: The round was still open 6 s after the last fault and the last task had ended, or longer by its
+  patience for a dead worker. It fails.
+- `crashed`: A core raised an exception. It fails.
+
+When you mend a failure, add its case to `HARD_CASES` in `tests/search/test_search.py`.
+"""
 
 import argparse
 import os

@@ -1,6 +1,6 @@
 """One replica of a group. Messages, time and finished disk jobs go in; sends and disk jobs come out.
 
-This is Raft, changed so that a disk may forget. docs/recovery.md has the rules and the argument for them.
+This is Raft, changed so that a disk may forget. __init__.py has the rules and the argument for them.
 A member holds a `Leader` or a `Follower` for the current term, and `Election` runs the votes in between.
 
 - A replica whose disk is not proven to be current takes a new **identity** before it sends anything.

@@ -3,6 +3,8 @@
 A forced recovery abandons the end of the log, and the numbers of its records are used again. The new log may
 even end its old epoch with an entry that the abandoned one never had. So a shard notes a *cut* at the first
 entry of every term. As with Raft's logs, histories that share a cut are the same up to it.
+
+History files and peers' replies carry the last cuts, and those on each side of a forced recovery.
 """
 
 import math

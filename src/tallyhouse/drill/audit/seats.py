@@ -3,6 +3,22 @@
 A seal gives counts and not seats, so each rule compares a count with a bound. The bounds are columns,
 indexed by round number like a Schedule's. A round sealed at some moment in a short window, and a bound
 uses only what was so all through that window.
+
+The bounds, some of which are in vacancies.py. truth.py defines gone and due.
+
+- Owed: At least the unfilled seats whose task a due worker has.
+- Running: No seat whose workers have all been gone for 2 s, and no seat that never had a task.
+- Unknown: No seat whose workers have all been gone for 2 s and the patience, unless a node was lately starved
+  or under a fault.
+- Waiting: At most the matching workers that are not gone and have not answered the round.
+- Unoffered: None, while more due, matching workers lack a seat than seats are waiting. Workers that could
+  have been benched are left out.
+- Silent: No seat that never had a task. In an `exhausted` round, only seats whose three workers each failed
+  or were gone or muted.
+- Failed: At most the seats whose handlers failed.
+
+No seat may go to more than three workers, besides any that drained, had their task held up, or were away
+through the cluster's fault.
 """
 
 from collections.abc import Iterator
