@@ -1,6 +1,46 @@
 """One checker for each promise. They judge what was seen from outside, and import nothing of the product.
 
 The rest of promise 7 is that the others hold under faults, and that all settles once the faults are undone.
+
+- 1. Exactly once: Each outcome agrees with the seals, and with the outcome of every resend. A seat and a
+  worker count once.
+- 2. One seal: All reads of a round are equal, from every node, and none denies it. The result is recomputed
+  exactly from what workers sent.
+- 3. On time: Readers have each seal by its deadline plus 1 s, or within 1 s of a majority's return. No start
+  is shifted. None is skipped, and no input refused, except after an overload of most nodes. A round closes
+  within 1 s of being able to, and an input starts within 1 s of having its workers.
+- 4. Honest status: The floor, quorum and status follow from the counts, and the counts are true. A vote waits
+  for its winner. A seat is run by more workers than `attempts` only as far as drains and the coordinator's
+  own faults explain, and never if the job has one attempt. No round is run by two versions. A live worker
+  finds its way back in 3 s, while a majority is well and nothing more goes wrong.
+- 5. Late work: It obeys the policy, the window and the share, and each refusal has a cause.
+- 6. Live count: It lies between the workers surely live for the last 2 s, moving ones and those on starved
+  gateways included, and those whose bytes reached a gateway or relay in that time. A well node may say
+  unknown only in a split, or around a stall of a gateway or relay that leaves its news too old.
+  `check_times.py` lists the cases.
+- 7. Faults cost only time: No seal expires, no deadline comes and no result is too old before its true time.
+  Nothing raises. Once the faults are undone, each of these takes under 15 s and the deadlines of the queued
+  inputs: every replica votes with whole history, every round seals, every result has an outcome, every
+  replica has applied every entry.
+
+Times are judged only where rates are out by at most 1%, and promises 3 and 6 only where one majority of nodes
+was well. The other nodes may be suffering any fault. A rebooted node is well once its peers have confirmed
+it. When every machine has rebooted, the shard's clock may not count the time that they were off, so a round
+may then take the rest of its deadline.
+
+By the grounds in evidence.py, each count of seats is held to these bounds:
+
+- owed: At least the seats held by workers with no ground against them, and as many of the seats that never
+  had a worker as there are such workers to spare.
+- running: At most the seats given to workers that were heard in the last 2 s.
+- waiting: At most the matching workers heard in the last 2 s that have no seat in the round, and none beside
+  a worker that has been idle for 1.5 s.
+- unknown: Two for each worker whose patience may still run, unless the cluster was lately in trouble or a
+  worker was reconnecting.
+- silent, failed: At most the seats whose tasks left a gateway; at most those that were answered badly.
+- unoffered: None whose task left a well gateway 0.5 s before, unless its worker handed it back.
+
+`sealed_round.py` has each rule's allowances.
 """
 
 import math
