@@ -6,10 +6,14 @@ import sys
 if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     import meter
+    import takeovers
 
     if os.environ.get(meter.NO_BALANCING):
         from tallyhouse.gateway.presence import rebalancer
 
         rebalancer.BALANCE_SHARE = 0.0
-    if os.environ.get(meter.FOLDER):
-        (meter.install_in_node if "serve" in sys.orig_argv else meter.install_in_driver)()
+    if os.environ.get(meter.FOLDER) and "serve" in sys.orig_argv:
+        meter.install_in_node()
+        takeovers.install()
+    elif os.environ.get(meter.FOLDER):
+        meter.install_in_driver()
