@@ -5,7 +5,8 @@ from itertools import pairwise
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import ANY_VERSION, Fleet
-from tests.sim.system.sealed_round import LIVE_S, SealedPanel, SealedRound, coordinators_faults, share
+from tests.sim.system.sealed_panel import SealedPanel
+from tests.sim.system.sealed_round import LIVE_S, SealedRound, coordinators_faults, share
 
 LATE_REFUSALS = "late_refused", "other_question"
 

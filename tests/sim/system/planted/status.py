@@ -10,7 +10,6 @@ from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.replica.forwarding import Forwarder
-from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading.closing.ballots import Ballots
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
@@ -139,7 +138,7 @@ def no_patience_after_an_outage(*_):
 
 @bug(Sessions, "judge", PANEL.but("stall_through_outage"), HELD)
 def patience_runs_while_the_leader_is_frozen(judge, sessions, read_until, clock):
-    with patch.object(leading.sessions, "DEAF_STALL_S", math.inf):
+    with patch(f"{Sessions.__module__}.DEAF_STALL_S", math.inf):
         judge(sessions, read_until, clock)
 
 
