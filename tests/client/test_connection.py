@@ -227,8 +227,9 @@ def test_a_token_never_goes_in_the_clear_to_another_machine_that_a_node_names(mo
             async with th.aio.connect(profile, timeout=3) as client:
                 while "far" not in client._connection._addresses:
                     await answerer(client)
-                made["a"].server.close()
-                made["a"].links[0].close()
+                made["a"].admit = mock.Mock(side_effect=th.Unavailable("it is stopping"))  # keeping its port
+                for link in made["a"].links:
+                    link.close()
                 await client.live()
 
     monkeypatch.setattr(connection, "dial", dial_only_loopback)

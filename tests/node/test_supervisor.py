@@ -14,6 +14,7 @@ import pytest
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_node
+from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Unavailable
 from tallyhouse.gateway.crowding import DIRECT_CONNECTIONS, FIRST_GATEWAYS
 from tallyhouse.model.view import CATALOG, WORKER_PORT
@@ -108,7 +109,7 @@ def test_stopping_leaves_nothing(nodes, tls):
     assert not marks.exists() and not cluster.dir.exists()
 
 
-def test_even_a_paused_node_dies_with_its_owner(tmp_path):
+def test_even_a_paused_node_dies_with_its_owner(tmp_path, keep_ports):
     script = """if True:
         import sys
         from tallyhouse.testing import LocalCluster
@@ -120,6 +121,7 @@ def test_even_a_paused_node_dies_with_its_owner(tmp_path):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", script, tmp_path], **pipes) as owner:
         pids = [int(word) for word in owner.stdout.readline().split()]
+        keep_ports(load_profile(tmp_path / "admin.toml"))
         owner.kill()
     assert len(pids) > 12
     until(lambda: all(map(gone, pids)))

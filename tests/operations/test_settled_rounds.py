@@ -1,4 +1,5 @@
 import asyncio
+import shutil
 
 import pytest
 
@@ -31,14 +32,17 @@ def test_settled_rounds_outlast_a_restart_and_a_restore_and_a_cancel_frees_slots
 
     with fleet(cluster.profile("worker"), 3, "old", hang_on_first), th.connect() as client:
         client.wait_for_workers(3, timeout=20)
-        job, free = job_of(client, "j", 3, deadline=600), client.capacity(handler="h").free
+        job = job_of(client, "j", 3, deadline=600)
         for number in range(1, 9):
             job.submit(number, key=f"k{number}")
         eventually(lambda: job.info().settled == 7)
         early = settled(cluster.profile())
         assert [seal.round for seal in early] == [*range(2, 9)] and job.info().sealed == 0
         run("backup", tmp_path / "backup")
-        cluster.stop()
+        for name in cluster.names:  # `stop` would also give its ports to other tests
+            cluster.kill(name)
+        for name in cluster.names:
+            shutil.rmtree(cluster.config(name).marks)
         cluster.start()
         assert settled(cluster.profile()) == early
         details = ask(cluster.profile(), lambda job: ReadDetails(job=job, rounds=[2, 8]), list[Detail])
@@ -46,7 +50,7 @@ def test_settled_rounds_outlast_a_restart_and_a_restore_and_a_cancel_frees_slots
         ask(cluster.profile(), lambda job: ChangeJob(job=job, cancel=True, running=True, until=8), dict)
         assert job.seal(1, timeout=10).closed_by == "cancelled"
         assert [seal.record for seal in job.seals(1, follow=False)] == early
-        eventually(lambda: client.capacity(handler="h").free == free)
+        eventually(lambda: client.capacity(handler="h").free == 3 * 32)
     cluster.stop()
 
     with restored(tmp_path / "backup", tmp_path / "new") as new, fleet(new.profile("worker"), 3, "new"):

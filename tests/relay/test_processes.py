@@ -11,7 +11,6 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
@@ -28,6 +27,7 @@ from tallyhouse.wire.worker import HELLO, NUMBERS, REJECT, Hello
 from tallyhouse.worker.dialer import Dial
 from tests.relay.rig import RelayProcess
 from tests.worker.hosts import eventually, script, serving
+from tests.worker.test_worker import gone
 
 pytestmark = pytest.mark.slow
 
@@ -149,7 +149,7 @@ def test_a_stall_of_the_whole_machine_replaces_nothing_and_no_process_outlives_t
     relay.thaw()
     assert relay.metric("replaced_total") == 0 and relay.pids == pids
     relay.kill()
-    eventually(lambda: not psutil.pid_exists(pids[1]) or psutil.Process(pids[1]).status() == "zombie")
+    eventually(lambda: gone(pids[1]))
 
 
 def test_sigterm_sends_its_workers_to_the_nodes_with_their_tasks(client, relay, fleet):

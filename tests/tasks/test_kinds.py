@@ -43,7 +43,6 @@ def test_a_hung_or_failed_attempt_is_paid_for_and_the_next_resumes_it(cluster, t
     ):
         client.wait_for_workers(2, timeout=60)
         eventually(lambda: client.status().live.relayed == 2 * is_relayed)
-        free = client.capacity().free
         settings = {"aggregate": th.Collect(), "deadline": 60, "task_timeout": 3, "keep_values": True}
         jobs = [job_of(client, kind, 1, handler=kind, **settings) for kind in KINDS]
         rounds = [
@@ -62,7 +61,7 @@ def test_a_hung_or_failed_attempt_is_paid_for_and_the_next_resumes_it(cluster, t
                 assert seat["seconds"] >= 3 * (how == "hang")
             assert "task_timeout of 3 s" in theirs["hang"].result().record.errors[0]
             eventually(lambda job=job: job.info().spent == {"tokens": 352, "dollars": 0.5})
-        eventually(lambda: client.capacity().free == free)
+        eventually(lambda: client.capacity().free == 2 * 4)
 
 
 def test_what_is_past_a_limit_is_refused_in_the_caller(cluster):
