@@ -113,5 +113,6 @@ and the patience rests on that. Inputs that wait for slots still recall everyone
 
 On one host the fleet, the relays and the nodes share the cores, and every fault that costs the fleet a burst of work starves the nodes too.
 
+0. Is it the crowded host that tips the storm over, or the nodes? Three 8-core nodes and five machines for the fleet are the fewest that can tell.
 1. With the fleet on 100 machines, do three 8-core nodes keep every promise in `storm-machines.toml`? If not, the nodes are at fault, and one host can show why.
 2. On 1,000, does a real network carry the 21,000 packets that a node gets at 1,500 bytes, and the 47,000 of the worst second?
