@@ -91,7 +91,8 @@ FACTS = {
     "drill/_desk.c": [
         *equal(records, "FAILED WRONG_INPUT"),
         f"FLOAT_KIND == {values.FLOAT}",
-        *laid_out("Row", records.TASK),
+        *laid_out("Record", records.TASK),
+        *equal(worker, "HURRY"),
     ],
 }
 

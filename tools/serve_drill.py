@@ -62,7 +62,9 @@ async def count(scenario, interface, clock):
         cpu, packets = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[interface]
         after = np.array([sum(cpu) - cpu.idle - cpu.iowait, packets.packets_recv, packets.packets_sent])
         if before is not None:
-            print("{} s: {:.2f} cores, {:.0f} in, {:.0f} out".format(second - 1, *(after - before)), flush=True)
+            print(
+                "{} s: {:.2f} cores, {:.0f} in, {:.0f} out".format(second - 1, *(after - before)), flush=True
+            )
         before = after
 
 

@@ -18,7 +18,7 @@ from tallyhouse.worker.core import WorkerCore
 from tests.worker.scripted import outcomes, tasks, welcome
 
 
-def question(task):
+def question(name, key):
     return Question(3, values.encode(None), results.of_value)
 
 
@@ -97,7 +97,7 @@ def test_the_record_has_a_row_for_each_task():
 
 def test_a_plain_number_is_the_one_that_the_audit_expects():
     core, salt = connected(32), workload.salt(499, 1)
-    desk = Desk(9, bytearray(), 0.0, {}, lambda _: Question(3, b"", salt), iter([0.25]), fail)
+    desk = Desk(9, bytearray(), 0.0, {}, lambda *_: Question(3, b"", salt), iter([0.25]), fail)
     (task,), _ = core.receive(tasks(1, seat=1999), 0.0)
     desk.start([task], 1.0, core.held_until)
     desk.catch_up(1.0, core.finish)

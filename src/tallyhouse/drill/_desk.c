@@ -1,10 +1,10 @@
 /* A synthetic worker's running tasks, and their rows in the record. _desk.pyi describes the methods. */
 
-#include "../native.h"
+#include "../wire/worker.h"
 #include <math.h>
 #include <structmember.h>
 
-#define FAILED 1 /* these two, and Row, are records.py's */
+#define FAILED 1 /* these two, and Record, are records.py's */
 #define WRONG_INPUT 4
 #define FLOAT_KIND 1
 
@@ -12,7 +12,7 @@ typedef struct {
     uint32_t job, origin, seat, worker;
     float arrived, finished, sent, answered;
     uint32_t outcome, flags;
-} Row;
+} Record;
 
 typedef struct {
     double finishes, due;
@@ -30,34 +30,53 @@ typedef struct {
 } Desk;
 
 /* Where a Task or an Offer keeps a field. Looking each up by name was a twentieth of the fleet's CPU. */
-static Py_ssize_t TICKET, OFFER, STARTS, NOTE, OUTCOME, INPUT;
+static Py_ssize_t TICKET, OFFER, STARTS, ROW, NOTE, OUTCOME, INPUT, JOB, START_MS, REMAINING_MS, HOLD_MS, LULL_MS;
 static PyObject *TASK_TYPE, *OFFER_TYPE;
 #define FIELD(object, place) (*(PyObject **)((char *)(object) + (place)))
 #define IS(object, type) Py_IS_TYPE(object, (PyTypeObject *)(type))
 
-static Row *row_at(Desk *desk, size_t index) {
-    if (index < PyByteArray_GET_SIZE(desk->rows) / sizeof(Row)) return (Row *)PyByteArray_AS_STRING(desk->rows) + index;
-    return (Row *)PyErr_Format(PyExc_IndexError, "a task's note is not a row of the record");
+static Record *row_at(Desk *desk, size_t index) {
+    if (index < PyByteArray_GET_SIZE(desk->rows) / sizeof(Record)) return (Record *)PyByteArray_AS_STRING(desk->rows) + index;
+    return (Record *)PyErr_Format(PyExc_IndexError, "a task's note is not a row of the record");
 }
 
-static PyObject *question_of(Desk *desk, PyObject *task, const char *ticket) {
+/* Returns its row, or -1 with an exception. */
+static Py_ssize_t add_record(Desk *desk, uint32_t job, const char *ticket, double starts, uint32_t flags) {
+    Py_ssize_t size = PyByteArray_GET_SIZE(desk->rows);
+    if (PyByteArray_Resize(desk->rows, size + sizeof(Record))) return -1;
+    *row_at(desk, size / sizeof(Record)) = (Record){
+        job, ((Ticket *)ticket)->origin, ((Ticket *)ticket)->seat, desk->worker, starts - desk->epoch, NAN, NAN, NAN, 0, flags};
+    return size / sizeof(Record);
+}
+
+static int is_whole(PyObject *task) {
+    return IS(task, TASK_TYPE) && IS(FIELD(task, OFFER), OFFER_TYPE) && PyFloat_Check(FIELD(task, STARTS)) &&
+           PyBytes_Check(FIELD(task, TICKET)) && PyBytes_GET_SIZE(FIELD(task, TICKET)) == sizeof(Ticket);
+}
+
+static PyObject *question_of(Desk *desk, PyObject *offer, const char *ticket) {
     OWNED key = PyBytes_FromStringAndSize(ticket, 8);
     PyObject *known = key ? PyDict_GetItemWithError(desk->questions, key) : NULL;
-    if (known || PyErr_Occurred()) return Py_XNewRef(known);
-    return PyObject_CallOneArg(desk->ask, task);
+    if (PyErr_Occurred()) return NULL;
+    OWNED question = known ? Py_NewRef(known) : PyObject_CallFunction(desk->ask, "OO", FIELD(offer, JOB), key);
+    if (!question) return NULL;
+    REQUIRE(PyTuple_Check(question) && PyTuple_GET_SIZE(question) == 3);
+    return Py_NewRef(question);
 }
 
 /* 1 if the input is right. It is then replaced, so that the tasks of a large input share one copy. */
-static int check_input(PyObject *task, PyObject *wanted) {
-    PyObject **input = &FIELD(FIELD(task, OFFER), INPUT);
+static int check_input(PyObject *offer, PyObject *wanted) {
+    PyObject **input = &FIELD(offer, INPUT);
     int right = PyObject_RichCompareBool(*input, wanted, Py_EQ);
     if (right == 1) Py_SETREF(*input, Py_NewRef(wanted));
     return right;
 }
 
-/* workload.py's `number(draw(salt, seat))`, as a Result. The audit holds every result to that definition. */
+/* workload.py's `number(draw(salt, seat))`. The audit holds every result to that definition. */
+static double plain_number(uint32_t salt, uint32_t seat) { return (salt + seat) * 0x9E3779B1 / 429496729.7; }
+
 static PyObject *number_for(PyObject *salt, uint32_t seat) {
-    double number = (uint32_t)((PyLong_AsUnsignedLongMask(salt) + seat) * 0x9E3779B1) / 429496729.7;
+    double number = plain_number(PyLong_AsUnsignedLongMask(salt), seat);
     OWNED kind = PyLong_FromLong(FLOAT_KIND);
     OWNED word = PyBytes_FromStringAndSize((char *)&number, sizeof number);
     return word ? PyTuple_Pack(3, kind, word, Py_None) : NULL;
@@ -87,35 +106,26 @@ static double call_for_time(PyObject *function, PyObject *task, double moment) {
 
 /* Returns a borrowed None, or NULL. */
 static PyObject *start_one(Desk *desk, PyObject *task, double factor, PyObject *held_until) {
-    REQUIRE(IS(task, TASK_TYPE) && IS(FIELD(task, OFFER), OFFER_TYPE));
+    REQUIRE(is_whole(task));
     PyObject *ticket = FIELD(task, TICKET), *starts = FIELD(task, STARTS);
-    REQUIRE(PyFloat_Check(starts) && PyBytes_Check(ticket) && PyBytes_GET_SIZE(ticket) >= 12);
-    OWNED question = question_of(desk, task, PyBytes_AS_STRING(ticket));
+    OWNED question = question_of(desk, FIELD(task, OFFER), PyBytes_AS_STRING(ticket));
     if (!question) return NULL;
-    REQUIRE(PyTuple_Check(question) && PyTuple_GET_SIZE(question) == 3);
     OWNED fate = PyIter_Next(desk->fates);
     REQUIRE(fate && PyFloat_Check(fate));
-    int right = check_input(task, PyTuple_GET_ITEM(question, 1)), fails = signbit(PyFloat_AS_DOUBLE(fate));
+    int right = check_input(FIELD(task, OFFER), PyTuple_GET_ITEM(question, 1)), fails = signbit(PyFloat_AS_DOUBLE(fate));
     if (right < 0) return NULL;
 
-    Py_ssize_t size = PyByteArray_GET_SIZE(desk->rows);
-    Row row = {
-        .job = PyLong_AsLong(PyTuple_GET_ITEM(question, 0)), .worker = desk->worker,
-        .arrived = PyFloat_AS_DOUBLE(starts) - desk->epoch, .finished = NAN, .sent = NAN, .answered = NAN,
-        .flags = (fails ? FAILED : 0) | (right ? 0 : WRONG_INPUT),
-    };
-    memcpy(&row.origin, PyBytes_AS_STRING(ticket) + 4, 4);
-    memcpy(&row.seat, PyBytes_AS_STRING(ticket) + 8, 4);
-    OWNED note = PyLong_FromSsize_t(size / sizeof(Row));
-    if (!note || PyByteArray_Resize(desk->rows, size + sizeof(Row))) return NULL;
+    uint32_t job = PyLong_AsLong(PyTuple_GET_ITEM(question, 0)), flags = (fails ? FAILED : 0) | (right ? 0 : WRONG_INPUT);
+    Py_ssize_t row = add_record(desk, job, PyBytes_AS_STRING(ticket), PyFloat_AS_DOUBLE(starts), flags);
+    OWNED note = row < 0 ? NULL : PyLong_FromSsize_t(row);
+    if (!note) return NULL;
     Py_SETREF(FIELD(task, NOTE), Py_NewRef(note));
-    memcpy(PyByteArray_AS_STRING(desk->rows) + size, &row, sizeof(Row));
 
     double finishes = PyFloat_AS_DOUBLE(starts) + fabs(PyFloat_AS_DOUBLE(fate)) * factor;
     double due = call_for_time(held_until, task, finishes);
     if (PyErr_Occurred()) return NULL;
     PyObject *answer = fails ? desk->fail : PyTuple_GET_ITEM(question, 2);
-    insert(desk, (Entry){finishes, due, Py_NewRef(task), Py_NewRef(answer), size / sizeof(Row), row.seat});
+    insert(desk, (Entry){finishes, due, Py_NewRef(task), Py_NewRef(answer), row, row_at(desk, row)->seat});
     return Py_None;
 }
 
@@ -147,7 +157,7 @@ static PyObject *catch_up(Desk *desk, PyObject *const *args, Py_ssize_t count) {
         OWNED task = entry.task;
         OWNED answer = entry.answer;
         if (PyObject_IsTrue(FIELD(task, OUTCOME))) continue;
-        Row *row = row_at(desk, entry.row);
+        Record *row = row_at(desk, entry.row);
         if (!row) return NULL;
         row->finished = entry.finishes - desk->epoch;
         OWNED result = answer_for(answer, entry.seat);
@@ -171,7 +181,7 @@ static PyObject *stamp(Desk *desk, PyObject *const *args, Py_ssize_t count, int 
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(args[0]); at++) {
         PyObject *task = PyList_GET_ITEM(args[0], at);
         REQUIRE(IS(task, TASK_TYPE));
-        Row *row = row_at(desk, PyLong_AsSize_t(FIELD(task, NOTE)));
+        Record *row = row_at(desk, PyLong_AsSize_t(FIELD(task, NOTE)));
         if (!row) return NULL;
         *(answered ? &row->answered : &row->sent) = PyFloat_AS_DOUBLE(args[1]) - desk->epoch;
         if (answered) row->outcome = PyLong_AsUnsignedLongMask(FIELD(task, OUTCOME));
@@ -222,6 +232,7 @@ static PyTypeObject DeskType = {
 };
 
 #include "prefetch.h"
+#include "steady.h"
 
 static PyMethodDef functions[] = {{"prefetch", prefetch, METH_VARARGS, NULL}, {NULL}};
 
@@ -234,14 +245,16 @@ PyMODINIT_FUNC PyInit__desk(void) {
     static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_desk", NULL, -1, functions};
     if (!(TASK_TYPE = imported("tallyhouse.worker.task", "Task"))) return NULL;
     if (!(OFFER_TYPE = imported("tallyhouse.wire.worker", "Offer"))) return NULL;
-    Py_ssize_t *places[] = {&TICKET, &OFFER, &STARTS, &NOTE, &OUTCOME, &INPUT};
-    const char *names[] = {"ticket", "offer", "starts", "note", "outcome", "input"};
+    Py_ssize_t *places[] = {&TICKET, &OFFER, &STARTS, &ROW, &NOTE, &OUTCOME, &INPUT, &JOB, &START_MS, &REMAINING_MS, &HOLD_MS, &LULL_MS};
+    const char *names[] = {"ticket", "offer", "starts", "row", "note", "outcome", "input", "job", "start_ms", "remaining_ms", "hold_ms", "lull_ms"};
+    PyObject *owner = TASK_TYPE;
     for (size_t at = 0; at < Py_ARRAY_LENGTH(names); at++) {
-        OWNED field = PyObject_GetAttrString(places[at] == &INPUT ? OFFER_TYPE : TASK_TYPE, names[at]);
+        if (places[at] == &INPUT) owner = OFFER_TYPE;
+        OWNED field = PyObject_GetAttrString(owner, names[at]);
         if (!field) return NULL;
         REQUIRE(Py_IS_TYPE(field, &PyMemberDescr_Type));
         *places[at] = ((PyMemberDescrObject *)field)->d_member->offset;
     }
     OWNED module = PyModule_Create(&definition);
-    return !module || PyModule_AddType(module, &DeskType) ? NULL : Py_NewRef(module);
+    return !module || PyModule_AddType(module, &DeskType) || PyModule_AddType(module, &SteadyType) ? NULL : Py_NewRef(module);
 }

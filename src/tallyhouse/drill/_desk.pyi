@@ -1,7 +1,11 @@
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from tallyhouse.drill.fleet.answers import Question
+from tallyhouse.drill.fleet.steady import Counts
+from tallyhouse.drill.fleet.worker import Worker
+from tallyhouse.wire.worker import Offer
 from tallyhouse.worker.results import Result
 from tallyhouse.worker.task import Task
 
@@ -16,7 +20,7 @@ class Desk:
         rows: bytearray,
         epoch: float,
         questions: dict[bytes, Question],  # by job and origin
-        ask: Callable[[Task], Question],  # for one that is not there
+        ask: Callable[[str, bytes], Question],  # for one that is not there, by its job's name and that key
         fates: Iterator[float],
         fail: Callable[[int], Result],
         /,
@@ -35,6 +39,46 @@ class Desk:
 
     def sent(self, tasks: list[Task], now: float, /) -> None: ...
     def answered(self, tasks: list[Task], now: float, /) -> None: ...
+
+class Steady:
+    """The workers that run natively, by descriptor. It calls `take_over` on one that must leave."""
+
+    frames_sent: int
+    frames_received: int
+
+    def __new__(
+        cls,
+        decode: Callable[[bytes], list[Offer]],
+        lag_ms: Counter[int],  # where it counts how late it woke each
+        few_tasks: int,
+        beat_s: float,
+        silent_s: float,
+        stall_s: float,
+        early_s: float,
+        /,
+    ) -> Steady: ...
+    def enter(
+        self,
+        fd: int,
+        worker: Worker,
+        desk: Desk,
+        sent: list[Task],
+        counts: Counts,
+        until_resend: int,
+        factor: float,
+        muted_until: float,
+        /,
+    ) -> bool:
+        """Empties the desk, unless it returns False because some task is not plain."""
+
+    def leave(self, fd: int, /) -> tuple[Counts, list[Task], list[Task], list[Task], int]:
+        """Fills the desk again. Returns all tasks, the unsent fresh and late ones, and `until_resend`."""
+
+    def read(self, ready: list[tuple[int, int]], now: float, /) -> list[tuple[int, int]]:
+        """Takes what epoll found, and returns that which is not its own."""
+
+    def wake(self, now: float, most: int, /) -> bool:
+        """Wake so many of those that are due. Returns whether the next call would go on with the rest."""
 
 def prefetch(roots: list[Any], types: tuple[type, ...], now: float, /) -> None:
     """Bring into the CPU's cache the roots, what they refer to, and so on through objects of these types.

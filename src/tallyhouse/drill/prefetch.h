@@ -62,7 +62,7 @@ static void push_contents(Queue *queue, PyObject *object) {
             if (desk->entries[at].finishes > queue->now) break;
             push(queue, desk->entries[at].task);
             push(queue, desk->entries[at].answer);
-            fetch(PyByteArray_AS_STRING(desk->rows) + desk->entries[at].row * sizeof(Row), sizeof(Row));
+            fetch(PyByteArray_AS_STRING(desk->rows) + desk->entries[at].row * sizeof(Record), sizeof(Record));
         }
     } else {
         for (PyTypeObject *type = Py_TYPE(object); type; type = type->tp_base)

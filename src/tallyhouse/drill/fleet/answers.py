@@ -13,7 +13,6 @@ from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.scenario import JobKind, Pool
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.results import Result, of_text, of_value
-from tallyhouse.worker.task import Task
 
 FAILURE = of_text(ERROR, "RuntimeError: the drill failed this task on purpose")
 Z_99 = 2.3263478740408408
@@ -64,11 +63,11 @@ class Questions:
         self._jobs = plan.jobs
         self._answerers = {kind: answerer(kind) for kind in plan.scenario.jobs}
 
-    def work_out(self, task: Task) -> Question:
+    def work_out(self, name: str, key: bytes) -> Question:
         if len(self.known) >= KNOWN:
             self.known.clear()
-        job, origin = self._jobs[workload.job_number(task.job)], task.round
+        job, origin = self._jobs[workload.job_number(name)], int.from_bytes(key[4:], "little")
         input = values.encode(workload.round_input(job.kind, job.number, origin))
         answer = self._answerers[job.kind](workload.salt(job.number, origin))
-        question = self.known[task.ticket[:8]] = Question(job.number, input, answer)
+        question = self.known[key] = Question(job.number, input, answer)
         return question

@@ -98,10 +98,9 @@ class Host:
             self._workers[number].undergo(spell.event, now, until)
 
     def _mark(self, _: None, now: float) -> None:
-        site = self._site
-        self._marks.append(
-            (self._loop.lag_ms.copy(), site.frames_sent, site.frames_received, time.process_time())
-        )
+        site, steady = self._site, self._loop.steady
+        frames = site.frames_sent + steady.frames_sent, site.frames_received + steady.frames_received
+        self._marks.append((self._loop.lag_ms.copy(), *frames, time.process_time()))
 
     def _wind_down(self, _: None, now: float) -> None:
         for worker in self._workers.values():

@@ -38,6 +38,10 @@ class Line:
             self.socket.bind((f"127.1.{worker // 250 % 250}.{worker % 250 + 1}", 0))
         self.socket.connect_ex(address)
 
+    @property
+    def is_plain(self) -> bool:
+        return not isinstance(self.socket, ssl.SSLSocket)
+
     def establish(self, tls: ssl.SSLContext | None, server_name: str) -> None:
         """Take the next step toward `ready`. Call it when the socket is writable, then when readable."""
         if not self.connected:

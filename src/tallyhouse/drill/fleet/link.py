@@ -8,8 +8,8 @@ from time import monotonic
 from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
+from tallyhouse.drill.fleet.steady import LendingCore
 from tallyhouse.wire.worker import Hello, Welcome
-from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, NoWelcome
 
 PROBE_POLL_S = 0.05
@@ -20,18 +20,19 @@ class Link:
 
     __slots__ = (
         "_attempt", "_events", "_give_up_at", "_orphans", "core", "cut_alone", "cut_with_machine", "dead",
-        "dialer", "frozen", "joined", "line", "loop", "machine", "node", "number", "site",
+        "dialer", "frozen", "joined", "line", "loop", "machine", "node", "number", "site", "undigested",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, hello: Hello, now: float) -> None:
         self.site, self.loop, self.number = site, site.loop, number
         self.machine = int(site.plan.workers["machine"][number])
         self.dialer = Dialer(site.profile.nodes, site.random, now, site.relay_of(self.machine))
-        self.core = WorkerCore(hello, self.dialer.welcomed)
+        self.core = LendingCore(hello, self.dialer.welcomed)
         self.line: Line | None = None
         self.cut_alone = self.cut_with_machine = self.frozen = self.dead = False
         self.joined: float | None = None  # when this session was welcomed
         self.node = ""  # that welcomed it
+        self.undigested = 0  # of its reads, in the loop's inbox
         self._events = 0  # that epoll watches for
         self._orphans: list[Line] = []  # given up during a cut, which let no FIN through
         self._attempt = 0  # voids the timers and chores of earlier attempts
@@ -60,7 +61,7 @@ class Link:
             line.write(data)
         except OSError:
             self._read()  # the node may have said why, or where to go
-            self.loop.inbox.append((self, line, b"", now))
+            self._post(line, b"", now)
             return
         self.site.frames_sent += bool(data)
         if line.unsent or self._events != select.EPOLLIN:
@@ -106,10 +107,15 @@ class Link:
                 return
         except OSError:
             data = b""
-        self.loop.inbox.append((self, line, data, monotonic()))
+        self._post(line, data, monotonic())
+
+    def _post(self, line: Line, data: bytes, now: float) -> None:
+        self.undigested += 1
+        self.loop.inbox.append((self, line, data, now))
 
     def digest(self, line: Line, data: bytes, now: float) -> None:
         """What was read from the line at `now`, or nothing if that was its end."""
+        self.undigested -= 1
         if line is not self.line:
             return
         if not data:

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 
 from tallyhouse.drill._desk import prefetch
 from tallyhouse.drill.fleet.line import Line
+from tallyhouse.drill.fleet.steady import make_steady
 
 TURN_S = 0.003  # waking for each frame would cost more than reading it
 CHORES_S = 0.002  # of each turn, so that a crowd of dials and handshakes delays nobody else much
@@ -17,6 +18,7 @@ STALL_S = 0.1  # a longer turn may have made this process's workers look silent
 DIGESTED = 64  # reads in one turn, so that timers and polls run in between
 INBOX_S = 0.1  # unless they are this old: a worker must not take its own backlog for a silent node
 BATCH = 16  # workers whose objects are fetched together
+STEADY_BATCH = 64  # steady workers that share one reading of the clock
 
 T = TypeVar("T")
 Action = Callable[[Any, float], None]
@@ -72,6 +74,7 @@ class Loop:
         self.inbox: deque[tuple[Any, Any, bytes, float]] = deque()  # a watcher, and its `digest` arguments
         self.chores: deque[tuple[Action, Any]] = deque()  # at most a few for each worker
         self.lag_ms: Counter[int] = Counter()
+        self.steady = make_steady(self.lag_ms)
         self.stalls: list[tuple[float, float]] = []
         self.waking: Wheel[Any] = Wheel(wake, reach, self.lag_ms)
         self._reach = *reach, dict  # only an outcome needs the tasks that were sent
@@ -90,6 +93,8 @@ class Loop:
         self.digest(DIGESTED)
         self._timers.fire()
         self.waking.fire()
+        while self.steady.wake(monotonic(), STEADY_BATCH):
+            pass
         now = monotonic()
         stop = now + max(CHORES_S, (now - self._turned) / 2)  # or long turns would starve them
         while self.chores and now < stop:
@@ -112,7 +117,12 @@ class Loop:
 
     def _poll(self) -> None:
         since, self._polled = self._polled, monotonic()
-        ready = self.epoll.poll(0, len(self.watchers) + 1)
+        found, ready = self.epoll.poll(0, len(self.watchers) + 1), []
+        for at in range(0, len(found), STEADY_BATCH):
+            batch, now = found[at : at + STEADY_BATCH], monotonic()
+            others = self.steady.read(batch, now)
+            self.lag_ms[int((now - since) * 1000)] += len(batch) - len(others)
+            ready += others
         for at in range(0, len(ready), BATCH):
             batch = ready[at : at + BATCH]
             watchers, now = [self.watchers[fd] for fd, _ in batch], monotonic()

@@ -2,6 +2,8 @@
 
 Most results are held for a later frame, so they get no timer. Before the core is next asked anything, it is
 told of each task that has finished meanwhile, with the time at which it did. It cannot tell the difference.
+
+While a worker is steady, native code has its tasks and its socket, until `_reclaim`.
 """
 
 from math import inf, log1p, nan
@@ -15,22 +17,25 @@ from tallyhouse.drill.fleet.answers import fail
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.link import Link
 from tallyhouse.drill.fleet.site import Site
+from tallyhouse.drill.fleet.steady import EARLY_S, LendingCore
 from tallyhouse.drill.plan import DRAIN_S, ENDINGS
 from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
 from tallyhouse.wire.worker import Hello, Offer
 from tallyhouse.worker import results
-from tallyhouse.worker.core import WorkerCore, is_plain_beat
+from tallyhouse.worker.core import is_plain_beat
 from tallyhouse.worker.task import Task
 
 RESEND_S = 2.0  # the longest wait before a result is sent again; most come much sooner
-EARLY_S = 0.00051  # the most by which a timer is rounded down
-REACH = (list, Desk, Task, WorkerCore, Offer, Line, Splitter)
+UNSTEADY_S = 0.3  # between a worker's tries to run natively
+REAL_ONE_IN = 32  # workers, which never do
+REACH = (list, Desk, Task, LendingCore, Offer, Line, Splitter)
 
 
 class Worker(Link):
     __slots__ = (
-        "_armed", "_cut_until", "_desk", "_factor", "_frozen_until", "_held_up", "_machine_cut_until",
-        "_muted_until", "_resend_rate", "_resends", "_until_resend", "_working",
+        "_armed", "_cut_until", "_desk", "_factor", "_frozen_until", "_held_up", "_is_lent", "_lend_at",
+        "_machine_cut_until", "_muted_until", "_resend_rate", "_resends", "_resends_planned", "_until_resend",
+        "_working",
     )  # fmt: skip
 
     def __init__(self, site: Site, number: int, now: float) -> None:
@@ -50,6 +55,8 @@ class Worker(Link):
         self._until_resend = self._resend_gap() - 1
         self._frozen_until = self._cut_until = self._machine_cut_until = self._muted_until = 0.0
         self._resends: list[Task] = []
+        self._resends_planned = 0
+        self._is_lent, self._lend_at = False, now if number % REAL_ONE_IN else inf
         self._held_up: list[Task] = []  # results written during a cut
         site.spell(number, records.GONE, -inf, now)
 
@@ -85,9 +92,46 @@ class Worker(Link):
             self._desk.catch_up(soon, core.finish)
         if core.wake_at <= soon:
             self._flush(now if now > core.wake_at else core.wake_at)
-        self.arm(now)
+        if now < self._lend_at or not self._lend(now):
+            self.arm(now)
+
+    def take_over(self, unread: bytes | None, unsent: bytes, now: float) -> None:
+        """From the native code, which has met something that it does not know. None is the line's end."""
+        assert self.line
+        self._reclaim(now)
+        if unread != b"":
+            self._post(self.line, unread or b"", now)
+        elif unsent:
+            self.write(unsent, now)
+        else:
+            self.wake(now)
+
+    def _lend(self, now: float) -> bool:
+        core, line, self._lend_at = self.core, self.line, now + UNSTEADY_S
+        if (
+            not (line and line.is_plain and core.is_steady and self._working)
+            or line.unsent
+            or self.undigested
+        ):
+            return False
+        if self.cut_alone or self.cut_with_machine or self._resends_planned or self.dialer.probe_at < inf:
+            return False
+        sent = [task for task in core.tasks.values() if task.row]
+        own = self._until_resend, self._factor, self._muted_until
+        if self.loop.steady.enter(line.fd, self, self._desk, sent, core.counts, *own):
+            self._is_lent, core.tasks = True, {}
+        return self._is_lent
+
+    def _reclaim(self, now: float) -> None:
+        if self._is_lent:
+            assert self.line
+            counts, tasks, fresh, late, self._until_resend = self.loop.steady.leave(self.line.fd)
+            self.core.take_back(counts, tasks, fresh, late)
+            self._is_lent, self._lend_at = False, now + UNSTEADY_S
+            self.arm(now)
 
     def stop_work(self, now: float) -> None:
+        self._reclaim(now)
         self._catch_up(now)
         self._working = False
 
@@ -110,6 +154,7 @@ class Worker(Link):
                 at = now + RESEND_S * self.site.random.random() ** 2
                 self.loop.at(at, self._want_resend, sent[self._until_resend])
                 self._until_resend += self._resend_gap()
+                self._resends_planned += 1
             if self.cut_alone or self.cut_with_machine:
                 self._held_up += sent
         if self._resends and data and self._working:
@@ -131,6 +176,7 @@ class Worker(Link):
     def _resend(self, done: int, now: float) -> bytes:
         """A result that already has its outcome becomes a task again, so that the second one is seen."""
         tasks, self._resends = self._resends, []
+        self._resends_planned -= len(tasks)
         for task in tasks:
             if task.outcome and task.ticket[:8] not in self.core.tasks:
                 self._record_again(task, now)
@@ -154,6 +200,7 @@ class Worker(Link):
     def undergo(self, spell: keys.WorkerSpell, now: float, until: float) -> None:
         if self.dead:
             return
+        self._reclaim(now)
         match spell:
             case keys.MuteHeartbeats():
                 self._muted_until = max(self._muted_until, until)
@@ -174,6 +221,7 @@ class Worker(Link):
                 self._vanish(now, until)
 
     def _speed_up(self, factor: float, now: float) -> None:
+        self._reclaim(now)
         self._factor /= factor
 
     def _vanish(self, now: float, until: float) -> None:
@@ -182,6 +230,7 @@ class Worker(Link):
         self.loop.at(until, self._come_back, until)
 
     def _come_back(self, until: float, now: float) -> None:
+        self._reclaim(now)
         self.site.spell(self.number, records.DOUBT, until - 0.001, now)
         self.frozen &= until < self._frozen_until
         self.cut_alone &= until < self._cut_until
@@ -192,6 +241,7 @@ class Worker(Link):
         self.reconnect(now)
 
     def die(self, ending: int, now: float) -> None:
+        self._reclaim(now)
         if ENDINGS[ending] == "drain":
             self.site.spell(self.number, records.DOUBT, now, inf)
             self._catch_up(now)
