@@ -181,3 +181,16 @@ def test_a_returner_that_dies_at_its_welcome_holds_back_only_a_patient_shard_for
     assert session._joining_since <= came
     bench.run(0.3)
     assert (session._joining_since <= came) == is_awaited
+
+
+@pytest.mark.parametrize(("patience", "is_awaited"), [(0.2, False), (3.0, True)])
+def test_so_does_a_machine_that_dies_before_its_hello(patience, is_awaited):
+    bench = Bench()
+    bench.ask(1, 3)
+    bench.update(patience=patience)
+    bench.gateway.connections.connect(4, came := bench.now)
+    bench.run(inventories.BRIEF_S - 0.1)
+    session = bench.gateway.sessions[SHARD]
+    assert session._joining_since <= came
+    bench.run(0.3)
+    assert (session._joining_since <= came) == is_awaited

@@ -11,7 +11,7 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway.outbox import Outbox
-from tallyhouse.gateway.presence.inventories import Inventories
+from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster, check_hello, check_kind
@@ -81,8 +81,12 @@ class Connections:
         return frames
 
     def joining_since(self, now: float, patience: float = math.inf) -> float:
-        """When the first connection came that may yet bring seats. A worker waits only so long."""
-        return min(self.inventories.oldest_for(patience), self._stranger_since(now - MOST_PATIENCE_S))
+        """When the first connection came that may yet bring seats. A worker waits only so long.
+
+        A stranger's silence is its own, so it is awaited as one that was welcomed is: see inventories.py.
+        """
+        awaited_s = BRIEF_S if patience <= BRIEF_S else MOST_PATIENCE_S
+        return min(self.inventories.oldest_for(patience), self._stranger_since(now - awaited_s))
 
     def unlisted_since(self, now: float) -> float:
         """Likewise, of those that the live count should wait for. A live one soon speaks."""
