@@ -190,13 +190,16 @@ class Roster:
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(self, connections: Column, need: Need, key: int, due: float, is_late: bool, now: float) -> None:
-        """Count one more task for each of these workers. `is_late` if it leaves them too little time."""
+    def give(
+        self, connections: Column, need: Need, keys: list[int], due: float, is_late: bool, now: float
+    ) -> None:
+        """Count a task of each round for each of these workers. `is_late` if they have too little time."""
         are_busy = self.busy_slots(connections) != 0
         self.benching.note_probes(need, connections, now)
         if not is_late:
-            self.benching.note_further_tasks(need, key, connections, are_busy, self.done, due, now)
-        self.given[connections] += 1
+            have_others = are_busy if len(keys) == 1 else np.ones_like(are_busy)
+            self.benching.note_further_tasks(need, keys[-1], connections, have_others, self.done, due, now)
+        self.given[connections] += len(keys)
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
         self.straggling_until[connections] *= are_busy
         self.held_for[connections] = 0

@@ -11,13 +11,19 @@ described, so a description is always the whole truth as this gateway knows it.
 - A hold whose connection closed before the task was acknowledged is dropped. If the task did
   arrive, the worker says so when it connects again.
 - A lease and a seat make at most one hold, however often the worker names it.
+
+Small rounds that are dealt together, and go to the same workers in one frame, share one `Assignment` as a
+**bundle**. Whoever changes only some of its rounds must first `part` them from the rest.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 
 from tallyhouse.gateway.presence.leases import (
     GRACED,
@@ -35,7 +41,7 @@ from tallyhouse.model.job import Need
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
 from tallyhouse.wire.columns import Column, among, true_at
-from tallyhouse.wire.mesh import Absence, FillSeats, Progress, RoundSeats, Terms
+from tallyhouse.wire.mesh import Absence, Alike, FillSeats, Progress, RoundSeats, Terms
 
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
@@ -61,8 +67,7 @@ class Holds(NamedTuple):
 _NO_HOLDS = Holds(*np.zeros((len(Holds._fields), 0), "i8"))
 
 
-@dataclass(slots=True)
-class _Offers:
+class _Offers(Struct, gc=False):
     """Of one attempt: see rounds/leading/seating/attempts.py."""
 
     sent: Bitmap = 0
@@ -83,11 +88,23 @@ class _Offers:
 Absences = dict[tuple[float, bool, bool], Bitmap]  # by an Absence's time on our clock, excuse and silence
 
 
-@dataclass(slots=True, eq=False)
-class Assignment:
+@dataclass(slots=True)
+class Register:
+    """One shard's assignments."""
+
+    by_key: "dict[int, Assignment]" = field(default_factory=dict)
+    # Those that are due a report, each with whether it may have changed since its last.
+    unreported: "dict[Assignment, bool]" = field(default_factory=dict)
+    report_again: "dict[Assignment, float]" = field(default_factory=dict)  # when; the soonest first
+    parted: "list[Assignment]" = field(default_factory=list)  # with waiting seats, for the dispatcher
+
+
+class Assignment(Struct, eq=False, gc=False):
     shard: int
     key: int
-    changed: "dict[int, Assignment]"  # its shard's rounds that are due a report
+    register: Register
+    alike: dict[int, Alike | None] = {}  # the other rounds of its bundle, with their part of the terms
+    told: bytes = b""  # its last description, if that was plain: see descriptions.py
     terms: Terms | None = None
     tag: int = 0  # of the epoch in which it was last dealt seats
     need: Need | None = None  # from its terms, which are dropped at its seal
@@ -110,16 +127,16 @@ class Assignment:
     waiting: Bitmap = 0
     added: Bitmap = 0  # to those, by the last FillSeats
     withdrawn: Bitmap = 0
-    zones: dict[str, Bitmap] = field(default_factory=dict)  # each seat is under that of its latest worker
-    blamed: dict[int, int] = field(default_factory=dict)  # for `Benching.strike_failures`
+    zones: dict[str, Bitmap] = {}  # each seat is under that of its latest worker
+    blamed: dict[int, int] = {}  # for `Benching.strike_failures`
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
-    loose: list[int] = field(default_factory=list)  # connections of workers whose holds have no live lease
+    loose: tuple[int, ...] = ()  # connections of workers whose holds have no live lease
     holds: Holds = _NO_HOLDS
     saved: dict[int, bytes] | None = None  # the states of waiting seats
-    _early_offers: dict[int, int] = field(default_factory=dict)  # those left, by unseated worker
-    _later_attempts: dict[int, Bitmap] = field(default_factory=dict)  # the dealt seats past attempt 0
-    _offers: dict[int, _Offers] = field(default_factory=dict)  # by attempt
-    _absences: Absences = field(default_factory=dict)  # of leases that have closed
+    _early_offers: dict[int, int] = {}  # those left, by unseated worker
+    _later_attempts: dict[int, Bitmap] = {}  # the dealt seats past attempt 0
+    _offers: dict[int, _Offers] = {}  # by attempt
+    _absences: Absences = {}  # of leases that have closed
     _ended: Bitmap = 0  # see `RoundSeats`
 
     @property
@@ -131,8 +148,53 @@ class Assignment:
         """No seat of it has had a worker here, or an attempt elsewhere."""
         return not (len(self.holds.seats) or self._offers or self._later_attempts)
 
+    @property
+    def keys(self) -> list[int]:
+        return [self.key, *self.alike]
+
     def note_change(self) -> None:
-        self.changed[self.key] = self
+        self.register.unreported[self] = True
+
+    def part(self, keys: Sequence[int]) -> "Assignment":
+        """One that stands for just these of its rounds. If it is new, the dispatcher does not have it."""
+        if len(keys) > len(self.alike):
+            return self
+        new = replace(
+            self,
+            alike={},
+            rank=None,
+            zones=self.zones.copy(),
+            blamed=self.blamed.copy(),
+            holds=self.holds._replace(leases=self.holds.leases.copy()),
+            _early_offers=self._early_offers.copy(),
+            _later_attempts=self._later_attempts.copy(),
+            _offers={attempt: replace(offers) for attempt, offers in self._offers.items()},
+            _absences=self._absences.copy(),
+        )
+        new.alike = {key: self.leave(key) for key in keys}
+        new._lead_with(keys[0])
+        register = self.register
+        register.by_key.update(dict.fromkeys(keys, new))
+        if self in register.unreported:
+            register.unreported[new] = register.unreported[self]
+        if self in register.report_again:
+            register.report_again[new] = register.report_again[self]
+        if new.waiting:
+            register.parted.append(new)
+        return new
+
+    def leave(self, key: int) -> Alike | None:
+        """Takes a round out of a bundle."""
+        if key != self.key:
+            return self.alike.pop(key)
+        own = (key, self.terms.key, self.terms.input) if self.terms else None
+        self._lead_with(next(reversed(self.alike)))  # which is likely to stay longest
+        return own
+
+    def _lead_with(self, key: int) -> None:
+        self.key, own = key, self.alike.pop(key)
+        if self.terms and own:
+            self.terms = replace(self.terms, key=own[1], input=own[2])
 
     def note_deadline(self, start: float, due: float) -> None:
         self.due = due
@@ -245,7 +307,7 @@ class Assignment:
             self._offers_of(attempt).reached |= unpack(seats)
         for attempt, seats in unheard.items():
             self._offers_of(attempt).unheard = unpack(seats)
-        self.loose, self.has_untold_failure = [], False
+        self.loose, self.has_untold_failure = (), False
         finished = self._keep_ended(self._read_closings(rows, leases, now), roster) if rows else b""
         if self._absences or self._ended:
             unheld = ~unpack(running)
@@ -263,7 +325,7 @@ class Assignment:
             waiting=pack(self.waiting),
             running=running,
             withdrawn=pack(self.withdrawn),
-            seated=_holds.count_able(self.holds.leases, self.loose, leases.live, able),
+            seated=_holds.count_able(self.holds.leases, [*self.loose], leases.live, able),
             zones={zone: pack(seats) for zone, seats in self.zones.items() if seats},
             progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
             absences=[
@@ -293,8 +355,9 @@ class Assignment:
         self, panel: dict[str, Need], roster: Roster, leases: Leases, able: Column
     ) -> dict[str, int]:
         """A worker with several of the tags counts under each, whichever seat it has had."""
+        loose = [*self.loose]
         return {
-            tag: _holds.count_able(self.holds.leases, self.loose, leases.live, able & roster.matches(need))
+            tag: _holds.count_able(self.holds.leases, loose, leases.live, able & roster.matches(need))
             for tag, need in panel.items()
         }
 
@@ -319,7 +382,7 @@ class Assignment:
         holders = _holds.leased(holds.workers, holds.leases, np.array(sorted(ended), "i8"))
         finished = {worker: row for worker, row in ended.items() if worker not in holders}
         is_kept[list(finished.values())] = True
-        self.loose = [here[worker] for worker in ended if worker in here]
+        self.loose = tuple([here[worker] for worker in ended if worker in here])
         if not is_kept.all():
             self.holds = holds.take(is_kept)
         return np.array([worker for worker in finished if worker in here], "<i8").tobytes()

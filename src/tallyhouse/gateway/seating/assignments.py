@@ -5,11 +5,13 @@ one from elsewhere. Only a round that is known to have sealed is passed over.
 
 A relay that switches here brings seats in every open round, and others are about to. Their inventories
 **gather** for a moment, so that each round is changed and described once. Their results go on meanwhile.
+A lost node's workers may bring seats of tens of thousands of rounds, so a step adopts only some of them.
 """
 
 import itertools
 import math
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
 import numpy as np
@@ -17,14 +19,15 @@ import numpy as np
 from tallyhouse import limits
 from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating.assignment import EXPIRY_S, SEAT_BITS, Assignment, Holds
+from tallyhouse.gateway.seating import descriptions
+from tallyhouse.gateway.seating.assignment import EXPIRY_S, SEAT_BITS, Assignment, Holds, Register
 from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import RESULT, FillSeats, RoundSeats, job_of
+from tallyhouse.wire.mesh import RESULT, Alike, FillSeats, RoundSeats, job_of
 from tallyhouse.wire.worker import DECLINED, HELD
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
@@ -34,52 +37,76 @@ ACKNOWLEDGED_S = (
 GATHER_ROWS = 256  # so many at once are a crowd's
 GATHER_WORKERS = 2500  # on a gateway, where a trickle of returners changes every round in every step
 GATHER_S = 0.15
+ADOPTED_ROUNDS = 1000  # in one step
 CANCELLED_S = 15.0  # after a seal, in which a worker that comes back with one of its tasks is told to stop
 
 
 class SeatAssignments:
     def __init__(self, shard: int, roster: Roster, leases: Leases) -> None:
         self.open: set[int] = set()  # the rounds that the shard's leader has said are open
-        self.changed: dict[int, Assignment] = {}
-        self.joining_since = math.inf  # when the first worker came whose seats are still gathering
         self.has_unseated = False  # some worker, which the dispatcher may have passed over
-        self._gathering_since = math.inf
+        self._gathering_since = self._came = math.inf  # the second is of the first worker among them
         self._shard, self._roster, self._leases = shard, roster, leases
-        self._rounds: dict[int, Assignment] = {}
+        self._register = Register()
+        self._rounds = self._register.by_key
+        self._unlisted: set[int] = set()  # those that were not open when they came
         self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
         self._cancelled: dict[int, float] = {}  # when, by round; the earliest first
-        self._report_again: dict[int, float] = {}  # when, by round; the soonest first
         self._gathered: dict[int, list[tuple[Column, Column]]] = {}  # by attempt: see `adopt`
+        self._adopting: deque[tuple[Column, Column, int, float]] = deque()  # the same in steps, with `came`
         self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
 
     @property
     def is_empty(self) -> bool:
-        return not (self._rounds or self._gathered)
+        return not (self._rounds or self._gathered or self._adopting)
+
+    @property
+    def joining_since(self) -> float:
+        """When the first worker came whose seats have yet to be adopted."""
+        return min([self._came, *(came for *_, came in self._adopting)])
+
+    @property
+    def has_unreported(self) -> bool:
+        return bool(self._register.unreported)
 
     def __iter__(self) -> Iterator[Assignment]:
-        return iter(self._rounds.values())
+        return iter(dict.fromkeys(self._rounds.values()))
 
-    def restart(self, open_rounds: list[int]) -> None:
+    def restart(self, open_rounds: set[int]) -> None:
         """A new session is told of every round."""
-        for key in sorted(self.open.difference(open_rounds)):
-            self.forget(key)
-        self.open = set(open_rounds)
-        self._last_sealed |= {job_of(key): key for key in sorted(open_rounds)}
-        for key, round_ in self._rounds.items():
+        self.drop(sorted(self.open - open_rounds))
+        self.open, self._unlisted = open_rounds, set(self._rounds) - open_rounds
+        keys = np.sort(np.fromiter(open_rounds, "u8", len(open_rounds)))
+        latest = [*keys[:-1][np.diff(keys >> 32) != 0].tolist(), *keys[-1:].tolist()]
+        self._last_sealed |= {job_of(key): key for key in latest}
+        for key in sorted(self._unlisted):
+            if self._rounds[key].waiting:
+                round_ = self._round(key)
+                round_.waiting, round_.told = 0, b""
+        self._register.unreported = dict.fromkeys(self._rounds.values(), False) | self._register.unreported
+        for round_ in self._register.unreported:
             round_.fills = round_.withdrawn = 0
-            if key not in self.open:
-                round_.waiting = 0
-            round_.note_change()
 
     def end_epoch(self, is_lost: Callable[[int], bool], now: float) -> list[Assignment]:
         """Forget the rounds that a recovery lost, and return them. It may have undone any seal too."""
         self._adopt_gathered(now)
+        while self._adopting:
+            self._adopt_some(now)
         lost = [self.forget(key) for key in sorted(self.open | self._rounds.keys()) if is_lost(key)]
         self.open, self._last_sealed, self._cancelled = set(), {}, {}
         return list(filter(None, lost))
 
-    def fill(self, order: FillSeats, zero: float) -> Assignment:
+    def fill(self, order: FillSeats, zero: float) -> list[Assignment]:
+        """Returns those that it has changed. Rounds that are known already cannot join a bundle."""
+        alike: dict[int, Alike | None] = {each[0]: each for each in order.alike}
+        if alike and (order.key in self._rounds or not self._rounds.keys().isdisjoint(alike)):
+            return [self._fill(self._round(each.key), each, zero) for each in order.one_by_one()]
         round_ = self._round(order.key)
+        if alike:
+            self._bundle(round_, alike)
+        return [self._fill(round_, order, zero)]
+
+    def _fill(self, round_: Assignment, order: FillSeats, zero: float) -> Assignment:
         round_.terms, round_.zero = order.terms or round_.terms, zero
         round_.fill(order)
         if terms := order.terms:
@@ -94,7 +121,7 @@ class SeatAssignments:
 
         Those workers came no earlier than `came`. A grace that ends after that must wait for these seats.
         """
-        self.joining_since = min(self.joining_since, came)
+        self._came = min(self._came, came)
         if len(rows) >= GATHER_ROWS or len(self._roster.hellos) >= GATHER_WORKERS:
             self._gathering_since = min(self._gathering_since, now)
         # By the time that the rows are adopted, their connections' numbers may be other workers'.
@@ -105,23 +132,35 @@ class SeatAssignments:
             self._adopt_gathered(now)
 
     def _adopt_gathered(self, now: float) -> None:
-        gathered, self._gathered = self._gathered, {}
-        self._gathering_since = self.joining_since = math.inf
+        gathered, self._gathered, came = self._gathered, {}, self._came
+        self._gathering_since = self._came = math.inf
         for attempt, parts in gathered.items():
             rows = np.frombuffer(b"".join(rows.tobytes() for rows, _ in parts), RESULT)
             senders = np.concatenate([senders for _, senders in parts], axis=1)
-            if len(kept := self._of_unsealed_rounds(rows)):
-                self._add_holds(rows.take(kept), senders.take(kept, axis=1), attempt, now)
-        later, self._after_gathering = self._after_gathering, []
-        for action in later:
-            action()
+            for some in _in_steps(rows):
+                self._adopting.append((rows.take(some), senders.take(some, axis=1), attempt, came))
+        self._adopt_some(now)
 
-    def _add_holds(self, rows: Column, senders: Column, attempt: int, now: float) -> None:
+    def _adopt_some(self, now: float) -> None:
+        count = 0
+        while self._adopting and count < ADOPTED_ROUNDS:
+            rows, senders, attempt, _ = self._adopting.popleft()
+            count += self._add_holds(rows, senders, attempt, now)
+        if not (self._adopting or self._gathered):
+            later, self._after_gathering = self._after_gathering, []
+            for action in later:
+                action()
+
+    def _add_holds(self, rows: Column, senders: Column, attempt: int, now: float) -> int:
+        """Rows in order of round. Returns how many rounds. Those that gain the same holds stay alike."""
         leases, zones, brought = senders
         roster, connections = self._roster, rows["connection"].astype("i8")
         is_running = rows["kind"] == HELD
         dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
-        np.maximum.at(roster.busy_until, connections, dues * self._leases.is_open(leases))
+        keys, starts, sizes = np.unique(rows["key"], return_index=True, return_counts=True)
+        is_unsealed = [key in self.open or key > self._last_sealed.get(job_of(key), 0) for key in keys.tolist()]
+        is_awaited = self._leases.is_open(leases) & np.repeat(is_unsealed, sizes)
+        np.maximum.at(roster.busy_until, connections, dues * is_awaited)
         holds = Holds(
             workers=rows["worker"].astype("i8"),
             leases=leases,
@@ -129,38 +168,44 @@ class SeatAssignments:
             attempts=np.full(len(rows), attempt),
             tasks=brought,
         )
-        keys, starts = np.unique(rows["key"], return_index=True)
-        latest = np.maximum.reduceat(dues, starts).tolist()
+        latest, names = np.maximum.reduceat(dues, starts).tolist(), leases << SEAT_BITS | holds.seats
         parts = itertools.starmap(slice, itertools.pairwise([*starts.tolist(), len(rows)]))
-        for key, part, due in zip(keys.tolist(), parts, latest, strict=True):
-            round_ = self._round(key)
+        alike: dict[tuple[Assignment | None, int, float, bytes], tuple[slice, list[int]]] = {}
+        for key, part, due in itertools.compress(zip(keys.tolist(), parts, latest, strict=True), is_unsealed):
+            kind = self._rounds.get(key), job_of(key), due, names[part].tobytes()
+            alike.setdefault(kind, (part, []))[1].append(key)
+        for (known, _, due, _), (part, theirs) in alike.items():
+            round_ = known.part(theirs) if known else self._round(theirs[0])
+            if not known and len(theirs) > 1:
+                self._bundle(round_, dict.fromkeys(theirs[1:]))
             round_.adopt(holds.take(part), zones[part], roster.zones)
             round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
             if round_.terms is None and due > now:
                 round_.note_deadline(now, due)
+        return len(keys)
 
     def release(self, rows: Column, attempt: int, now: float) -> None:
         """A task that is given up as too old was running at the deadline, and so stays owed."""
-        if self._gathered:
+        if self._gathered or self._adopting:
             self._after_gathering.append(partial(self.release, rows, attempt, now))
             return
         roster = self._roster
         is_leaving = roster.leaving[rows["connection"]] & ~roster.moving[rows["connection"]]
         named = zip(rows[["key", "worker", "seat", "word"]].tolist(), is_leaving.tolist(), strict=True)
         for (key, worker, seat, word), leaves in dict(named).items():
-            if (round_ := self._rounds.get(key)) and now < round_.expiring_at:
+            if (round_ := self.apart(key)) and now < round_.expiring_at:
                 round_.release(worker, seat, attempt, leaves, is_declined=word == DECLINED)
                 self.has_unseated |= bool(round_.waiting)
 
     def refuse(self, rows: Column, outcomes: Column) -> None:
         """Results that did not take their seats. Another worker may be given each of them."""
-        if self._gathered:
+        if self._gathered or self._adopting:
             self._after_gathering.append(partial(self.refuse, rows, outcomes))
             return
         named = zip(rows[["key", "worker", "seat"]].tolist(), outcomes.tolist(), strict=True)
         beaten: dict[Assignment, list[tuple[int, int]]] = {}
         for (key, worker, seat), outcome in dict(named).items():
-            round_ = self._rounds.get(key)
+            round_ = self.apart(key)
             if round_ and outcome == Code.SEAT_TAKEN:
                 beaten.setdefault(round_, []).append((worker, seat))
             elif round_:
@@ -212,16 +257,27 @@ class SeatAssignments:
         """A leader that loses this gateway must know which tasks had arrived."""
         if now >= self._gathering_since + GATHER_S:
             self._adopt_gathered(now)
-        for key, _ in list(itertools.takewhile(lambda item: item[1] <= now, self._report_again.items())):
-            del self._report_again[key]
-            self._rounds[key].note_change()
+        elif self._adopting:
+            self._adopt_some(now)
+        again = self._register.report_again
+        for round_, _ in list(itertools.takewhile(lambda item: item[1] <= now, again.items())):
+            del again[round_]
+            round_.note_change()
 
-    def take_changes(self, most: int, zero: float, now: float) -> list[RoundSeats]:
-        rounds = [self.changed.pop(key) for key in list(itertools.islice(self.changed, most))]
-        for round_ in rounds:
+    def take_changes(self, budget: float, zero: float, now: float) -> tuple[list[RoundSeats], float]:
+        """With what is left of the budget, which is in rounds."""
+
+        def describe(round_: Assignment) -> RoundSeats:
             if now < round_.offered_at + BEAT_S:
-                self._report_again.setdefault(round_.key, now + ACKNOWLEDGED_S)
-        return [round_.describe(self._roster, self._leases, zero, now) for round_ in rounds]
+                self._register.report_again.setdefault(round_, now + ACKNOWLEDGED_S)
+            return round_.describe(self._roster, self._leases, zero, now)
+
+        return descriptions.take(self._register.unreported, describe, budget)
+
+    def take_parted(self) -> list[Assignment]:
+        """Those that left a bundle whose seats were waiting, and that the dispatcher has yet to be given."""
+        parted, self._register.parted = self._register.parted, []
+        return [round_ for round_ in parted if round_.waiting and round_.rank is None]
 
     def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
         return round_.holders(seats, self._leases)
@@ -234,22 +290,39 @@ class SeatAssignments:
         busy_until[connections[busy_until.take(connections) < round_.due + EXPIRY_S]] = now
 
     def get(self, key: int) -> Assignment | None:
+        """It may stand for other rounds too."""
         return self._rounds.get(key)
 
+    def apart(self, key: int) -> Assignment | None:
+        """One for this round alone, which may be changed."""
+        round_ = self._rounds.get(key)
+        return round_.part([key]) if round_ and round_.alike else round_
+
     def forget(self, key: int) -> Assignment | None:
-        if key in self.open:
-            self.open.remove(key)
-            self._last_sealed[job_of(key)] = max(key, self._last_sealed.get(job_of(key), 0))
-        self.changed.pop(key, None)
-        self._report_again.pop(key, None)
-        if round_ := self._rounds.pop(key, None):
-            round_.waiting, round_.terms, round_.is_wide = 0, None, False
+        round_ = self.apart(key)
+        self.drop([key])
         return round_
 
+    def drop(self, keys: Iterable[int]) -> None:
+        """Forgets rounds of which nothing more need be known."""
+        open_rounds, last_sealed, register = self.open, self._last_sealed, self._register
+        for key in keys:
+            if key in open_rounds:
+                open_rounds.remove(key)
+                if key > last_sealed.get(job := job_of(key), 0):
+                    last_sealed[job] = key
+            if (round_ := self._rounds.pop(key, None)) is None:
+                continue
+            if round_.alike:
+                round_.leave(key)
+            else:
+                register.unreported.pop(round_, None)
+                register.report_again.pop(round_, None)
+                round_.waiting, round_.terms, round_.is_wide = 0, None, False
+
     def tidy(self, now: float) -> None:
-        for key in self._rounds.keys() - self.open:
-            if self._rounds[key].forget_at < now:
-                self.forget(key)
+        self._unlisted = {key for key in self._unlisted if key not in self.open and key in self._rounds}
+        self.drop([key for key in self._unlisted if self._rounds[key].forget_at < now])
         old = itertools.takewhile(lambda key: self._cancelled[key] < now - CANCELLED_S, self._cancelled)
         for key in list(old):
             del self._cancelled[key]
@@ -257,17 +330,23 @@ class SeatAssignments:
             self._last_sealed.clear()
 
     def _round(self, key: int) -> Assignment:
-        if key not in self._rounds:
-            self._rounds[key] = Assignment(self._shard, key, self.changed)
-        return self._rounds[key]
+        if (round_ := self.apart(key)) is None:
+            round_ = self._rounds[key] = Assignment(self._shard, key, self._register)
+            if key not in self.open:
+                self._unlisted.add(key)
+        return round_
 
-    def _of_unsealed_rounds(self, rows: Column) -> Column:
-        """Their places, in order of round. Of a connection's rows for one seat, only the last is taken."""
-        keys, rounds = np.unique(rows["key"], return_inverse=True)
-        is_unsealed = [
-            key > self._last_sealed.get(job_of(key), 0) or key in self.open for key in keys.tolist()
-        ]
-        kept = true_at(np.array(is_unsealed, bool)[rounds])[::-1]
-        names = (rounds[kept] << SEAT_BITS | rows["connection"][kept]) << SEAT_BITS | rows["seat"][kept]
-        places: Column = kept[np.unique(names, return_index=True)[1]]
-        return places
+    def _bundle(self, round_: Assignment, alike: dict[int, Alike | None]) -> None:
+        """All of them are new."""
+        round_.alike = alike
+        self._rounds.update(dict.fromkeys(alike, round_))
+        self._unlisted |= set(alike) - self.open
+
+
+def _in_steps(rows: Column) -> list[Column]:
+    """Their places, in order of round. Of a connection's rows for one seat, only the last is taken."""
+    keys, rounds = np.unique(rows["key"], return_inverse=True)
+    names = (rounds << SEAT_BITS | rows["connection"]) << SEAT_BITS | rows["seat"]
+    places = len(rows) - 1 - np.unique(names[::-1], return_index=True)[1]
+    ends = np.searchsorted(rounds[places], range(ADOPTED_ROUNDS, len(keys), ADOPTED_ROUNDS))
+    return np.split(places, ends) if len(rows) else []

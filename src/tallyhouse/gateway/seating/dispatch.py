@@ -3,7 +3,8 @@
 A round's seats are tried once as they arrive. Rounds that arrive together share a stretch of the ring, and
 so share frames. Seats that find no worker then join one queue for all shards, in order of priority and
 weighted share. Each of those rounds has been tried on every worker that is free now, so the queue is looked
-at only when another worker comes free, and waiting costs nothing.
+at only when another worker comes free, and waiting costs nothing. A bundle never joins it: those of its rounds
+that cannot fill all their seats at once go on one by one.
 
 A submitted input is started on the prospect of slots, and has no other chance. So if a higher priority comes
 between, its seats wait only until their `patience` ends. Admission sees to it that few are in that position.
@@ -17,7 +18,7 @@ from operator import attrgetter
 
 import numpy as np
 from msgspec.msgpack import encode
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from tallyhouse import limits
 from tallyhouse.gateway.epochs import TAG_SHIFT
@@ -102,7 +103,7 @@ class Dispatch:
             return
         if not self._queue and not self._arrived:
             self._shares.idle()
-        round_.rank = self._charge(round_, round_.waiting.bit_count())
+        round_.rank = self._charge(round_, round_.waiting.bit_count() * (1 + len(round_.alike)))
         self._arrived.append(round_)
 
     def try_all_again(self) -> None:
@@ -214,9 +215,14 @@ class Dispatch:
 
     def _serve_arrivals(self, now: float) -> None:
         arrived, self._arrived, self._unmatched = self._arrived, [], set()
-        for stack in _stacks([round_ for round_ in arrived if self._keeps_waiting(round_, now)]):
+        stacks = _stacks([round_ for round_ in arrived if self._keeps_waiting(round_, now)])[::-1]
+        while stacks:
+            stack = stacks.pop()
             if self._is_spent or (len(stack) < STACK and _due(stack) - self._outbox.spacing_s > now):
                 self._arrived += stack
+                continue
+            if stack[0].alike:
+                stacks += _stacks(self._offer_bundle(stack[0], now))[::-1]
                 continue
             rest = [round_ for round_ in stack if not self._offer_by_matching(round_, now, self._available)]
             for need, seats in rest[0].parts if rest else ():
@@ -226,6 +232,37 @@ class Dispatch:
                 if self._keeps_waiting(round_, now):
                     round_.is_queued = True
                     bisect.insort(self._queue, round_, key=_rank)
+
+    def _offer_bundle(self, bundle: Assignment, now: float) -> list[Assignment]:
+        """Each set of workers takes as many rounds as fit its slots and one frame. Returns what is left."""
+        roster, need, keys = self._roster, _terms(bundle).need.untimed, sorted(bundle.keys)
+        seats, count = bundle.waiting, bundle.waiting.bit_count()
+        while keys and not roster.benching.needs_review:
+            if self._is_spent:
+                return [bundle]
+            turns = roster.next_in_ring(need, self._available)
+            if len(turns) < count:
+                break
+            if len(turns) < 2 * count:
+                self._strained_until = max(self._strained_until, bundle.due)
+            connections = np.sort(turns[:count])
+            free_slots = roster.capacity[connections].view("i2") - roster.busy_slots(connections)
+            size = min(STACK, *free_slots.tolist())
+            some, keys = self._part(bundle, keys[:size]), keys[size:]
+            rows = np.frombuffer(self._seat(some, seats, connections, 0, now), GIVEN)
+            roster.pass_turn(need, int(turns[count - 1]))
+            self._write([some], _for_each_offer(rows, 1 + len(some.alike)), now)
+            self._keeps_waiting(some, now)
+        return [self._part(bundle, [key]) for key in keys]
+
+    def _part(self, bundle: Assignment, keys: list[int]) -> Assignment:
+        """With its share of the bundle's charge."""
+        some, charge = bundle.part(keys), self._unserved[bundle]
+        if some is not bundle:
+            some.rank, seats = bundle.rank, some.waiting.bit_count() * len(keys)
+            self._unserved[some] = _Charge(charge.priority, charge.weight, seats)
+            charge.seats -= seats
+        return some
 
     def _offer_by_matching(self, round_: Assignment, now: float, freed: Column) -> bool:
         """Returns whether it is a panel that needed that. Only the `freed` workers are new to it."""
@@ -285,8 +322,7 @@ class Dispatch:
             round_.add_as(first, roster.given[connections])
         self._available[connections] = free_slots > len(stack)
         roster.pass_turn(need, int(turns[count - 1]))
-        given = rows.view("<u8")[:, None] + (np.arange(len(stack), dtype="<u8") << 32)
-        self._write(stack, given.ravel().view(GIVEN), now)
+        self._write(stack, _for_each_offer(rows, len(stack)), now)
         return True
 
     def _pick(self, round_: Assignment, seats: int, turns: Column) -> Column:
@@ -325,19 +361,21 @@ class Dispatch:
         return given.data
 
     def _give(self, round_: Assignment, connections: Column, now: float) -> None:
-        """Count a task of this round for each of these workers."""
-        terms = _terms(round_)
+        """Count a task of this round, and of any that are alike, for each of these workers."""
+        terms, keys = _terms(round_), round_.keys
         is_late = now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
-        self._roster.give(connections, terms.need, round_.key, round_.zero + terms.due, is_late, now)
+        self._roster.give(connections, terms.need, keys, round_.zero + terms.due, is_late, now)
         round_.offered_at = now
         round_.offered_late |= is_late
         self._shares.served(_rank(round_))
-        self._unserved[round_].seats -= len(connections)
-        self._bytes += len(connections) * len(terms.input)
+        self._unserved[round_].seats -= len(connections) * len(keys)
+        self._bytes += len(connections) * len(keys) * len(terms.input)
 
     def _write(self, stack: list[Assignment], given: Column, now: float) -> None:
         self.tasks += len(given)
         offers = [_make_offer(round_, now) for round_ in stack]
+        if alike := stack[0].alike:
+            offers += [replace(offers[0], key=key, input=data) for _, key, data in filter(None, alike.values())]
         if any(map(_saved, stack)):
             for some, theirs, rows in resumed(stack, offers, given):
                 self._send(some, theirs, rows, now)
@@ -349,18 +387,23 @@ class Dispatch:
         if most := max(map(optional_items, offers)):
             wanted = np.minimum(self._roster.extras[given["connection"]], most)
             parts = [(given[wanted == extras], extras) for extras in range(most + 1)]
+        addresses = []
+        for round_ in stack:
+            shard, due_ms = round_.shard | round_.tag << TAG_SHIFT, _due_ms(round_, now)
+            addresses += [(shard, key, due_ms) for key in round_.keys]
         for rows, extras in parts:
             if len(rows):
                 encoded = [
-                    (
-                        round_.shard | round_.tag << TAG_SHIFT,
-                        round_.key,
-                        encode(astuple(offer)[: PLAIN_ITEMS + extras]),
-                        _due_ms(round_, now),
-                    )
-                    for round_, offer in zip(stack, offers, strict=True)
+                    (shard, key, encode(astuple(offer)[: PLAIN_ITEMS + extras]), due_ms)
+                    for (shard, key, due_ms), offer in zip(addresses, offers, strict=True)
                 ]
                 self._frames += self._outbox.send_tasks(rows, encoded, now)
+
+
+def _for_each_offer(rows: Column, offers: int) -> Column:
+    """These GIVEN rows of the first offer, and the same for the others."""
+    given: Column = rows.view("<u8")[:, None] + (np.arange(offers, dtype="<u8") << 32)
+    return given.ravel().view(GIVEN)
 
 
 def _terms(round_: Assignment) -> Terms:
@@ -388,6 +431,10 @@ def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
     filling: dict[Hashable, list[Assignment]] = {}
     for round_ in sorted(rounds, key=_rank):
         terms = _terms(round_)
+        if round_.alike:
+            stacks.append([round_])
+            filling.pop(terms.need.untimed, None)
+            continue
         kind = round_.parts if terms.panel else terms.need.untimed
         stack = filling.get(kind, [])
         input_bytes = len(terms.input) + sum(len(_terms(other).input) for other in stack)

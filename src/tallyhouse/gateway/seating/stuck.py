@@ -5,8 +5,8 @@ workers that stay full and end nothing, it is worked out again from the rounds t
 the seats that they have answered. Shards are also told how long they have been held: see `Supply.held`.
 """
 
+import math
 from collections.abc import Iterable
-from operator import attrgetter
 
 import numpy as np
 
@@ -17,6 +17,7 @@ from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import HELD_S, RESULT
 
 LOOK_S = 0.25
+SEARCH_ROUND_S = 0.0001  # between two searches of the open rounds, for each of them, which bounds the work
 AMPLE_SLOTS = 64
 FEW_ANSWERS = 4096  # that are kept without a look at whether their rounds have sealed
 
@@ -27,7 +28,7 @@ class StuckWorkers:
         self._done = np.zeros_like(roster.done)  # as of the last look,
         self._lease = np.zeros_like(leases.of_connection)  # and under which lease
         self._moved_at = np.zeros(len(roster.done))  # the look after which each was last not held
-        self._looked = -np.inf
+        self._looked = self._search_at = -np.inf
         self._answers: list[bytes] = []  # RESULT rows
         self._sift_at = FEW_ANSWERS
 
@@ -53,28 +54,29 @@ class StuckWorkers:
         roster.held_for[top] = is_held * np.maximum(0, np.frexp((now - self._moved_at[top]) / HELD_S)[1])
         self._looked, self._done[top], self._lease[top] = now, roster.done[top], self._leases.live[top]
         is_due = sum(map(len, self._answers)) > self._sift_at * RESULT.itemsize
-        if is_due or is_held.any():
-            timed = [round_ for round_ in rounds if now < round_.due < np.inf]
+        if (is_due or is_held.any()) and now >= self._search_at:
+            timed = {key: each for each in rounds if now < each.due < math.inf for key in each.keys}
+            self._search_at = now + SEARCH_ROUND_S * len(timed)
             answers = self._sift_answers(timed) if is_due else np.frombuffer(b"".join(self._answers), RESULT)
             self._shorten(is_held, timed, answers, now)
 
-    def _sift_answers(self, timed: list[Assignment]) -> Column:
+    def _sift_answers(self, timed: dict[int, Assignment]) -> Column:
         """An idle worker's `busy_until` starts afresh, so only busy ones' answers to open rounds matter."""
         rows = np.frombuffer(b"".join(self._answers), RESULT)
         rows = rows.take(true_at(self._roster.busy_slots(rows["connection"]) > 0))
-        rows = rows.take(true_at(np.isin(rows["key"], np.array([round_.key for round_ in timed], "u8"))))
+        rows = rows.take(true_at(np.isin(rows["key"], np.fromiter(timed, "u8"))))
         self._answers, self._sift_at = [rows.tobytes()], max(FEW_ANSWERS, 2 * len(rows))
         return rows
 
-    def _shorten(self, is_held: Column, timed: list[Assignment], answers: Column, now: float) -> None:
+    def _shorten(self, is_held: Column, timed: dict[int, Assignment], answers: Column, now: float) -> None:
         roster = self._roster
         if not len(stuck := true_at(is_held)) or not timed:
             roster.busy_until[stuck] = now
             return
-        timed.sort(key=attrgetter("key"))
-        keys, dues = np.array([each.key for each in timed], "u8"), np.array([each.due for each in timed])
-        leases = np.concatenate([each.holds.leases for each in timed])
-        places = np.repeat(np.arange(len(timed)), [len(each.holds.leases) for each in timed])
+        keys = np.sort(np.fromiter(timed, "u8"))
+        rounds = list(map(timed.__getitem__, keys.tolist()))
+        dues, held = np.array([each.due for each in rounds]), [each.holds.leases for each in rounds]
+        leases, places = np.concatenate(held), np.repeat(np.arange(len(held)), list(map(len, held)))
         rows = true_at(self._leases.is_open(leases) & is_held[connections_of(leases)])
         connections, places = connections_of(leases[rows]), places[rows]
         answers = answers.take(true_at(is_held[answers["connection"]]))

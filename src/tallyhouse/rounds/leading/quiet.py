@@ -4,7 +4,8 @@ Such a round is **quiet**. It has no seat table, only what is needed to make one
 and each gateway's last word. Any other news makes it **wake**, and those are then replayed into a `SeatTable`
 by the table's own methods. So no rule about a seat's label is here.
 
-Rounds that a job opened together share a `Bundle`, and rounds of which gateways said the same share that too.
+Rounds that a job opened together share a `Bundle`. Those of them that were dealt alike share a `Story`, for as
+long as gateways say the same of them, so a report about many rounds is worked through once.
 """
 
 import math
@@ -15,6 +16,7 @@ from functools import lru_cache
 
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from tallyhouse.model.job import UNDECIDED, JobSpec, Need
 from tallyhouse.model.outcome import FIRST_CODE
@@ -23,9 +25,8 @@ from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.state import Round, SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
-from tallyhouse.wire.mesh import Progress, RoundSeats
+from tallyhouse.wire.mesh import QUIET_SEATS, Progress, RoundSeats
 
-MOST_SEATS = 64  # a wider round has news at most ticks
 KEPT_WORDS = 8192
 
 Zones = dict[str, Bitmap]
@@ -35,7 +36,7 @@ _CELL = struct.Struct("<8xI")  # a seat's outcome, on a sheet
 class Word(Struct, eq=False, gc=False):
     """A gateway's report of seats that are all waiting for a slot, or with the first workers to get them."""
 
-    report: RoundSeats  # without its key
+    report: RoundSeats  # without its keys
     fills: int
     waiting: Bitmap
     running: Bitmap
@@ -43,9 +44,7 @@ class Word(Struct, eq=False, gc=False):
 
 
 def word_of(report: RoundSeats) -> Word | None:
-    key, report.key = report.key, 0
-    data, report.key = encode(report), key
-    return _read_word(data)
+    return _read_word(encode(replace(report, key=0, alike=())))
 
 
 @lru_cache(KEPT_WORDS)
@@ -80,6 +79,7 @@ class Bundle:
     inherited_at: float | None = None
     keys: list[int] = field(default_factory=list)  # some may have woken or settled since
     quiet: int = 0  # how many have not
+    sessions: tuple[int, ...] = ()  # that have had a part in them
     check_at: float = math.inf  # the greeted time by which workers that lost their way must be back
     seats: Bitmap = field(init=False)
     fresh_to_close: int = field(init=False)
@@ -90,26 +90,45 @@ class Bundle:
         self.fresh_to_close = spec.floor_count if spec.close == "decided" else spec.quorum_count(spec.fanout)
 
 
-class QuietRound(Struct, eq=False, gc=False):
-    round: Round
-    bundle: Bundle
+class Story(Struct, eq=False, gc=False):
+    """What some rounds' seats have been through, apart from their results. News makes another story."""
+
     dealt: Mapping[int, Bitmap]  # by session, as are the words
-    words: dict[int, Word]
-    fresh: Bitmap = 0
+    words: Mapping[int, Word]
     untried: Bitmap = 0  # dealt to a gateway that has said nothing yet
     blocked: Bitmap = 0  # waiting at a gateway for a slot
     sent: Bitmap = 0
-    # The zones that only results have told of, or the log; and failures, for which it is about to wake.
-    placed: Zones | None = None
-    logged: SeatLog | None = None
-    failures: list[tuple[int, Bitmap]] | None = None
+    reached: Bitmap = 0
+    logged: SeatLog | None = None  # by an earlier leader
+    placed: Zones | None = None  # the zones that only results have told of
 
-    def is_covered(self, lost: Mapping[int, float]) -> bool:
-        """Whether a gateway that is not lost speaks for each unanswered seat."""
-        seats = self.fresh | self.untried | self.blocked
+    def with_word(self, session: int, word: Word) -> "Story | None":
+        """None if that is more than a quiet round can take."""
+        dealt, last = self.dealt.get(session, 0), self.words.get(session)
+        running, waiting = word.running, word.waiting
+        if word.fills != bool(dealt) or dealt & ~(running | waiting) or waiting & ~dealt:
+            return None
+        if last and last.running & ~running:
+            return None
+        return replace(
+            self,
+            words={**self.words, session: word},
+            untried=self.untried & ~dealt,
+            blocked=self.blocked & ~dealt | waiting,
+            sent=self.sent | running,
+            reached=self.reached | word.reached,
+        )
+
+    def with_zone(self, zone: str, seats: Bitmap) -> "Story":
+        placed = self.placed or {}
+        return replace(self, placed=placed | {zone: placed.get(zone, 0) | seats})
+
+    def covered(self, lost: Mapping[int, float]) -> Bitmap:
+        """The seats for which a gateway speaks that is not lost."""
+        seats = self.untried | self.blocked
         for session, word in self.words.items():
             seats |= 0 if session in lost else word.running
-        return seats == self.bundle.seats
+        return seats
 
     @property
     def held(self) -> dict[int, Bitmap]:
@@ -127,26 +146,13 @@ class QuietRound(Struct, eq=False, gc=False):
         logged = {zone: unpack(seats) for zone, seats in self.logged.zones.items()} if self.logged else {}
         return _joined([self.placed or {}, logged, zones])
 
-    def log(self) -> SeatLog:
-        reached = self.reached
+    def log(self, version: str | None) -> SeatLog:
         if self.placed is None and self.logged is None:
-            return _log_of(tuple(self.words.values()), reached, self.bundle.need.version)
-        return _log(self.zones(), self.sent, reached, self.bundle.need.version)
+            return _log_of(tuple(self.words.values()), self.reached, version)
+        return _log(self.zones(), self.sent, self.reached, version)
 
-    @property
-    def reached(self) -> Bitmap:
-        seats = unpack(self.logged.reached) if self.logged else 0
-        for word in self.words.values():
-            seats |= word.reached
-        return seats
-
-    def replay(
-        self, table: SeatTable, results: RoundResults, lost: Mapping[int, float], clock: float
-    ) -> None:
-        """All but its failures. `lost` says when each session ended, in that order."""
-        round_, inherited_at = self.round, self.bundle.inherited_at
-        if inherited_at is not None:
-            table.inherit(round_.seat_log, results, round_.started, inherited_at)
+    def replay(self, table: SeatTable, lost: Mapping[int, float], clock: float) -> None:
+        """Its deal and its words. `lost` says when each session ended, in that order."""
         for session, seats in self.dealt.items():
             table.deal(session, seats).has_terms = True
         for session in sorted({*self.dealt, *self.words}, key=lambda each: (lost.get(each, math.inf), each)):
@@ -154,15 +160,36 @@ class QuietRound(Struct, eq=False, gc=False):
                 table.hear(session, self.words[session].report, clock, Witness())
             if session in lost:
                 table.lose(session, lost[session])
+
+
+class QuietRound(Struct, eq=False, gc=False):
+    round: Round
+    bundle: Bundle
+    story: Story
+    fresh: Bitmap = 0
+    failures: tuple[tuple[int, Bitmap], ...] = ()  # for which it is about to wake
+
+    @property
+    def blocked(self) -> Bitmap:
+        return self.story.blocked
+
+    def replay(
+        self, table: SeatTable, results: RoundResults, lost: Mapping[int, float], clock: float
+    ) -> None:
+        """All but its failures."""
+        round_, inherited_at = self.round, self.bundle.inherited_at
+        if inherited_at is not None:
+            table.inherit(round_.seat_log, results, round_.started, inherited_at)
+        self.story.replay(table, lost, clock)
         table.settle(round_.number, self.fresh)
-        for zone, seats in (self.placed or {}).items():
+        for zone, seats in (self.story.placed or {}).items():
             table.place_all(seats, True, zone)
 
 
 def may_be_quiet(round_: Round) -> bool:
     spec, is_cancelled = round_.spec, round_.asked.is_withdrawn or round_.stopped_with
     return (
-        spec.fanout <= MOST_SEATS
+        spec.fanout <= QUIET_SEATS
         and not (spec.panel or spec.wave or is_cancelled)
         and round_.version != UNDECIDED
     )
@@ -170,15 +197,23 @@ def may_be_quiet(round_: Round) -> bool:
 
 def inherit(round_: Round, results: RoundResults, bundle: Bundle) -> QuietRound | None:
     """None if the log tells of more than seats that went to their first workers, and their receipts."""
-    log, fresh = round_.seat_log, 0
-    if results.others or log != SeatLog(log.zones, version=log.version, reached=log.reached):
+    story, fresh = _read_log(encode(round_.seat_log)), 0
+    if results.others or story is None:
         return None
     for seat, (outcome,) in enumerate(_CELL.iter_unpack(results.cells)):
         if outcome >= FIRST_CODE:
             return None
         fresh |= bool(outcome) << seat
+    return QuietRound(round_, bundle, story, fresh)
+
+
+@lru_cache(KEPT_WORDS)
+def _read_log(data: bytes) -> Story | None:
+    log = decode(data, type=SeatLog)
+    if log != SeatLog(log.zones, version=log.version, reached=log.reached):
+        return None
     sent = bitmaps.union(map(unpack, log.zones.values()))
-    return QuietRound(round_, bundle, {}, {}, fresh, sent=sent, logged=log)
+    return Story({}, {}, sent=sent, reached=unpack(log.reached), logged=log)
 
 
 @lru_cache(KEPT_WORDS)

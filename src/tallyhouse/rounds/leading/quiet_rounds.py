@@ -8,23 +8,25 @@ time is kept once for a bundle, so a round with no news costs nothing.
 import heapq
 import itertools
 import math
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE
-from tallyhouse.rounds.leading.quiet import Bundle, QuietRound, word_of
+from tallyhouse.rounds.leading.quiet import Bundle, QuietRound, Story, Word
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.timers import grace_s
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.mesh import RoundSeats
+from tallyhouse.wire.mesh import job_of
 
 BLOCKED_ROUND_S = 0.0001  # for which waiting seats go without a look, for each quiet round,
 MOST_BLOCKED_S = 0.5  # and at most
 ENTRY_CHECKS = 4000  # rounds
 STALE_TIMERS = 1000
 
+Run = tuple[int, int, bytes]  # a round, an outcome and the seats that have just had it
 Timers = list[tuple[float, int, Bundle]]  # a heap
 
 
@@ -47,9 +49,9 @@ class QuietRounds(dict[int, QuietRound]):
         """`touch` asks for a look at some rounds, which wakes them."""
         self._touch = touch
         self.lost: dict[int, float] = {}  # when, by session
-        self.parts: Counter[int] = Counter()  # by session: in how many of the rounds it has one
-        self.full: dict[int, QuietRound] = {}  # every seat is fresh
-        self.answered: list[QuietRound] = []  # with new results; throttles take them
+        self.parts: Counter[int] = Counter()  # by session: in how many of the bundles it has had one
+        self.full: dict[int, deque[int]] = {}  # by job, those whose seats are all fresh. Some may have woken.
+        self.answered: dict[int, QuietRound] = {}  # with new results; throttles take them
         self.unlogged: dict[int, QuietRound] = {}
         self.untried: dict[int, QuietRound] = {}
         self.blocked: OrderedDict[int, float] = OrderedDict()  # since when, by round
@@ -68,12 +70,13 @@ class QuietRounds(dict[int, QuietRound]):
 
     def add(self, bundle: Bundle, rounds: list[Round], dealt: Mapping[int, Bitmap]) -> None:
         """New rounds, all of whose seats have been dealt so."""
-        new = {each.key: QuietRound(each, bundle, dealt, {}, 0, bundle.seats) for each in rounds}
+        story = Story(dealt, {}, untried=bundle.seats)
+        new = {each.key: QuietRound(each, bundle, story) for each in rounds}
         self.update(new)
         self.untried |= new
         self._join(bundle, list(new))
         for session in dealt:
-            self.parts[session] += len(new)
+            self._note_part(bundle, session)
 
     def adopt(self, quiet: QuietRound) -> None:
         """An earlier leader's round."""
@@ -82,77 +85,87 @@ class QuietRounds(dict[int, QuietRound]):
         self[key] = quiet
         self._join(bundle, [key])
         self._check(bundle, bundle.inherited_at)
-        self._note_fresh(key, quiet)
+        if quiet.fresh.bit_count() >= bundle.fresh_to_close:
+            self._note_quorum(key, quiet)
 
-    def remove(self, key: int) -> QuietRound:
-        quiet = self.pop(key)
-        self.full.pop(key, None)
-        self.unlogged.pop(key, None)
-        if quiet.untried or quiet.blocked:
-            self.untried.pop(key, None)
-            self.blocked.pop(key, None)
-        for session in quiet.words.keys() | quiet.dealt.keys():
-            self.parts[session] -= 1
-        quiet.bundle.quiet -= 1
-        if not quiet.bundle.quiet:
-            del self._bundles[quiet.bundle]
-            quiet.bundle.keys = []
-        return quiet
-
-    def hear(self, quiet: QuietRound, session: int, report: RoundSeats, clock: float) -> bool:
-        """Returns whether the round could take that and stay quiet."""
-        word, dealt, last = word_of(report), quiet.dealt.get(session, 0), quiet.words.get(session)
-        if word is None or word.fills != bool(dealt) or quiet.failures:
-            return False
-        running, waiting, key = word.running, word.waiting, report.key
-        if dealt & ~(running | waiting) or waiting & ~dealt or (last and last.running & ~running):
-            return False
-        if running & ~quiet.sent or (word.reached and word.reached & ~quiet.reached):
-            self.unlogged[key] = quiet
-        quiet.words[session], quiet.sent = word, quiet.sent | running
-        if not (dealt or last):
-            self.parts[session] += 1
-        if quiet.untried & dealt:
-            quiet.untried &= ~dealt
-            if not quiet.untried:
-                del self.untried[key]
-        if waiting or quiet.blocked:
-            quiet.blocked = quiet.blocked & ~dealt | waiting
-            if quiet.blocked:
-                self.blocked.setdefault(key, clock)
-            else:
+    def remove(self, keys: Iterable[int]) -> None:
+        for key in keys:
+            quiet = self.pop(key)
+            story, bundle = quiet.story, quiet.bundle
+            self.unlogged.pop(key, None)
+            if story.untried or story.blocked:
+                self.untried.pop(key, None)
                 self.blocked.pop(key, None)
-        return True
+            bundle.quiet -= 1
+            if not bundle.quiet:
+                del self._bundles[bundle]
+                self.parts.subtract(bundle.sessions)
+                bundle.keys, bundle.sessions = [], ()
 
-    def settle(self, key: int, quiet: QuietRound, outcome: int, seats: Bitmap) -> None:
+    def is_full(self, key: int) -> bool:
+        return key in self and self[key].fresh == self[key].bundle.seats
+
+    def hear(self, keys: Iterable[int], session: int, word: Word, clock: float) -> list[int]:
+        """Returns those of the rounds that are not quiet, or cannot take that and stay so."""
+        others: list[int] = []
+        alike: dict[tuple[Story, Bundle], dict[int, QuietRound]] = {}
+        story = bundle = None
+        for key in keys:
+            quiet = self.get(key)
+            if quiet is None or quiet.failures:
+                others.append(key)
+                continue
+            if quiet.story is not story or quiet.bundle is not bundle:
+                story, bundle = quiet.story, quiet.bundle
+                rounds = alike.setdefault((story, bundle), {})
+            rounds[key] = quiet
+        sequels = {story: story.with_word(session, word) for story in {story for story, _ in alike}}
+        for (story, bundle), rounds in alike.items():
+            if sequel := sequels[story]:
+                self._note_part(bundle, session)
+                self._continue(rounds, story, sequel, clock)
+            else:
+                others += rounds
+        return others
+
+    def settle(self, runs: Iterable[Run]) -> list[Run]:
+        """Takes the receipts for seats that are known to have been sent, and returns the other runs."""
+        others, answered = [], self.answered
+        for run in runs:
+            key, outcome, packed = run
+            quiet, seats = self.get(key), int.from_bytes(packed, "little")
+            if quiet is None or outcome >= FIRST_CODE or seats & ~quiet.story.sent:
+                others.append(run)
+                continue
+            quiet.fresh = fresh = quiet.fresh | seats
+            answered[key] = quiet
+            if fresh.bit_count() >= quiet.bundle.fresh_to_close:
+                self._note_quorum(key, quiet)
+        return others
+
+    def settle_one(self, key: int, quiet: QuietRound, outcome: int, seats: Bitmap) -> None:
         """Failures are only noted, since thousands of rounds can fail in one entry."""
         if outcome >= FIRST_CODE:
-            quiet.failures = [*(quiet.failures or ()), (outcome, seats)]
+            quiet.failures += ((outcome, seats),)
             self._touch([key])
             return
-        quiet.fresh |= seats
-        if quiet.bundle.spec.every is None:
-            self.answered.append(quiet)
-        self._note_fresh(key, quiet)
+        quiet.fresh, self.answered[key] = quiet.fresh | seats, quiet
+        if quiet.fresh.bit_count() >= quiet.bundle.fresh_to_close:
+            self._note_quorum(key, quiet)
 
     def lose(self, session: int, lost_at: float) -> None:
         self.lost.setdefault(session, lost_at)
         if self.parts[session]:
             self._lost_since = min(self._lost_since, lost_at)
             unplaced = itertools.chain(self.untried, self.blocked)
-            self._touch([key for key in unplaced if session in self[key].dealt])
+            self._touch([key for key in unplaced if session in self[key].story.dealt])
 
     def demand(self) -> dict[Need, Demand]:
-        by_bundle: dict[Bundle, Demand] = {}
-        for key in self.untried.keys() | self.blocked.keys():
-            quiet = self[key]
-            demand = by_bundle.get(quiet.bundle) or by_bundle.setdefault(quiet.bundle, Demand())
-            demand.rounds += bool(quiet.untried)
-            demand.untried += quiet.untried.bit_count()
-            demand.blocked += quiet.blocked.bit_count()
+        rounds = self.untried | {key: self[key] for key in self.blocked}
         demands: dict[Need, Demand] = {}
-        for bundle, part in by_bundle.items():
-            demands.setdefault(bundle.need, Demand()).add(part)
+        for (bundle, story), count in Counter(map(attrgetter("bundle", "story"), rounds.values())).items():
+            untried, blocked = story.untried.bit_count() * count, story.blocked.bit_count() * count
+            demands.setdefault(bundle.need, Demand()).add(Demand(count if untried else 0, untried, blocked))
         return demands
 
     def review(self, greeted: float, clock: float) -> list[QuietRound]:
@@ -169,7 +182,8 @@ class QuietRounds(dict[int, QuietRound]):
         while self._checks and self._checks[0][0] <= greeted and checked < ENTRY_CHECKS:
             bundle = heapq.heappop(self._checks)[2]
             bundle.check_at, checked = math.inf, checked + len(bundle.keys)
-            self._touch([each.round.key for each in self._of(bundle) if not each.is_covered(self.lost)])
+            rounds, seats = self._of(bundle), bundle.seats
+            self._touch([each.round.key for each in rounds if each.fresh | each.story.covered(self.lost) != seats])
         slow: list[QuietRound] = []
         while self._timers and self._timers[0][0] <= clock:
             bundle = heapq.heappop(self._timers)[2]
@@ -188,11 +202,30 @@ class QuietRounds(dict[int, QuietRound]):
     def _of(self, bundle: Bundle) -> list[QuietRound]:
         return list(filter(None, map(self.get, bundle.keys)))
 
-    def _note_fresh(self, key: int, quiet: QuietRound) -> None:
-        if quiet.fresh == quiet.bundle.seats:
-            self.full[key] = quiet
-        elif quiet.fresh.bit_count() >= quiet.bundle.fresh_to_close:
+    def _continue(self, rounds: dict[int, QuietRound], story: Story, sequel: Story, clock: float) -> None:
+        for quiet in rounds.values():
+            quiet.story = sequel
+        if sequel.sent != story.sent or sequel.reached != story.reached:
+            self.unlogged |= rounds
+        for key in rounds if story.untried and not sequel.untried else ():
+            del self.untried[key]
+        if sequel.blocked and not story.blocked:
+            self.blocked.update(dict.fromkeys(rounds, clock))
+        for key in rounds if story.blocked and not sequel.blocked else ():
+            del self.blocked[key]
+
+    def _note_part(self, bundle: Bundle, session: int) -> None:
+        if session not in bundle.sessions:
+            bundle.sessions += (session,)
+            self.parts[session] += 1
+
+    def _note_quorum(self, key: int, quiet: QuietRound) -> None:
+        if quiet.fresh != quiet.bundle.seats:
             self._touch([key])
+        elif keys := self.full.get(job := job_of(key)):
+            keys.append(key)
+        else:
+            self.full[job] = deque([key])
 
     def _join(self, bundle: Bundle, keys: list[int]) -> None:
         if bundle not in self._bundles:

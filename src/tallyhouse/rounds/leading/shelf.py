@@ -30,6 +30,10 @@ class Shelf:
     def has_wants(self) -> bool:
         return bool(self._wanted)
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self._unshelved or self._wanted or self._fetched)
+
     def note(self, rounds: list[Round]) -> None:
         for round_ in rounds:
             if len(round_.asked.input) >= SHELVE_BYTES and round_.spec.every is None:

@@ -16,7 +16,6 @@ import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -181,25 +180,18 @@ class Offers:
         more = 0
         if (last := self._last_deals.get(need)) and last.counts is shares:
             room = [last.repeats if last.waits else each.rounds_of_room(need, n) - 1 for each, n in shares]
-            small = takewhile(
-                lambda each: len(each.asked.input) < SMALL_INPUT_BYTES, rounds[: last.repeats + 1]
-            )
-            more = max(0, min(*room, len(list(small)) - 1))
+            meta, inputs = rounds[0].asked.meta, [each.asked for each in rounds[: last.repeats + 1]]
+            fit = [len(each.input) < SMALL_INPUT_BYTES and each.meta == meta for each in inputs]
+            more = max(0, min(*room, [*fit, False].index(False) - 1))
             last.repeats -= more
         rounds, dealt, orders, terms = rounds[: 1 + more], {}, [], self.terms(first)
-        all_terms = [
-            replace(terms, key=each.asked.key, input=each.asked.input, meta=each.asked.meta)
-            for each in rounds
-        ]
+        alike = [(each.key, each.asked.key, each.asked.input) for each in rounds[1:]]
         for session, count in shares:
             part = dealt[session.number] = bitmaps.lowest(seats, count)
             seats, packed = seats & ~part, bitmaps.pack(part)
             session.count_input(len(terms.input))
             session.promise(need, count * len(rounds))
-            orders += [
-                (session, FillSeats(each.key, packed, own))
-                for each, own in zip(rounds, all_terms, strict=True)
-            ]
+            orders.append((session, FillSeats(rounds[0].key, packed, terms, alike=alike)))
         return dealt, len(rounds), orders
 
     def deal_on_terms(

@@ -49,6 +49,6 @@ class Arrears:
             return False
         key = round_key(job.id, job.next_unsettled(job.sealed + 1))
         if (after := self._rounds.awake.get(key)) is None:
-            return key in self._rounds.quiet.full
+            return self._rounds.quiet.is_full(key)
         may_close_early = after.round.spec.close != "deadline"
         return after.round.due <= self._clock or (may_close_early and after.grace_ends <= self._clock)

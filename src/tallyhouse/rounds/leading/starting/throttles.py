@@ -3,6 +3,7 @@
 A job has a throttle only from its first trouble. None is logged, so a new leader learns them again.
 """
 
+import bisect
 import math
 from collections.abc import Callable
 from functools import partial
@@ -82,14 +83,16 @@ class Throttles:
     def reset(self, job_id: int) -> None:
         del self._by_job[job_id]
 
-    def note_quiet(self, rounds: list[QuietRound], clock: float) -> None:
+    def note_quiet(self, rounds: dict[int, QuietRound], clock: float) -> None:
         """They have new results, and no failure."""
-        for quiet in rounds if self._by_job else ():
-            if throttle := self._by_job.get(job_of(quiet.round.key)):
+        for key, quiet in rounds.items() if self._by_job else ():
+            if (throttle := self._by_job.get(job_of(key))) and quiet.bundle.spec.every is None:
                 throttle.note_answers(quiet.round.number, [quiet.bundle.seats], quiet.fresh, clock)
-        by_key = {quiet.round.key: quiet.round for quiet in rounds}
-        for key in {job_of(key): key for key in sorted(by_key)}.values():
-            self._bad_inputs.note_answered(by_key[key])
+        keys = sorted(rounds)
+        while keys:  # each job's latest
+            if (round_ := rounds[keys[-1]].round).spec.every is None:
+                self._bad_inputs.note_answered(round_)
+            del keys[bisect.bisect_left(keys, round_.key - round_.number) :]
 
     def slowdown(self, job: Job) -> str:
         """How its tasks' trouble holds the job back, or ""."""
