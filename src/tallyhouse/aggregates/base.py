@@ -153,6 +153,10 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The encoded result, all at once."""
         return b"".join(self.pieces(values, missing))
 
+    def combine_few(self, kinds: bytes, words: bytes, blobs: list[bytes]) -> bytes | None:
+        """`combine` for a few small values with none missing, or None if it has no quicker way."""
+        return None
+
     def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
         """The ballots in these values, for each Vote that the aggregate has."""
         return []

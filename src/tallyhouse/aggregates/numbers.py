@@ -30,6 +30,8 @@ from tallyhouse.values import FLOAT, INT, decode, encode
 MAX_QUANTILES = 101
 MAX_EDGES = 4097
 
+_NO_FLOATS = np.empty(0)
+
 
 class StatsResult(msgspec.Struct, frozen=True):
     """`std` is that of a population. `quantiles` maps each requested level to its value."""
@@ -58,6 +60,9 @@ class _Numeric(Base, frozen=True):
     def head_start(self) -> HeadStart:
         return _Numbers(self)
 
+    def combine_few(self, kinds: bytes, words: bytes, blobs: list[bytes]) -> bytes | None:
+        return None if blobs else self._summarize(*_unboxed(kinds, words))
+
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         raise NotImplementedError
 
@@ -80,7 +85,7 @@ class _Numbers(HeadStart):
             yield b""
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
-        floats, ints = _unboxed(values)
+        floats, ints = _unboxed(values.kind.tobytes(), np.ascontiguousarray(values.word).data.cast("B"))
         floats = np.concatenate([floats, *self._floats]) if self._floats else floats
         yield self._aggregate._summarize(floats, ints + self._ints)
 
@@ -171,16 +176,15 @@ class Histogram(_Numeric, frozen=True, tag="histogram"):
         return HistogramResult(decode(result), list(self.edges))
 
 
-def _unboxed(values: Values) -> tuple[NDArray[np.float64], list[int]]:
+def _unboxed(kinds: bytes, words: bytes | memoryview) -> tuple[NDArray[np.float64], list[int]]:
     """The numbers that came without a blob."""
-    kinds = values.kind.tobytes()
-    if kinds.count(FLOAT) == len(kinds):
-        return np.ascontiguousarray(values.word).view(np.float64), []
     if kinds.count(INT) == len(kinds):
-        return np.empty(0), np.ascontiguousarray(values.word).view(np.int64).tolist()
-    floats = values.word[values.kind == FLOAT].view(np.float64)
-    ints = values.word[values.kind == INT].view(np.int64).tolist()
-    return floats, ints
+        return _NO_FLOATS, memoryview(words).cast("q").tolist()
+    floats = np.frombuffer(words, np.float64)
+    if kinds.count(FLOAT) == len(kinds):
+        return floats, []
+    kind = np.frombuffer(kinds, np.uint8)
+    return floats[kind == FLOAT], floats.view(np.int64)[kind == INT].tolist()
 
 
 def _ordered(floats: NDArray[np.float64], ints: list[int]) -> NDArray[np.float64]:

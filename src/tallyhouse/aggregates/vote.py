@@ -88,6 +88,14 @@ class Vote(Base, frozen=True, tag="vote"):
     def head_start(self) -> HeadStart:
         return _Count(self)
 
+    def combine_few(self, kinds: bytes, words: bytes, blobs: list[bytes]) -> bytes | None:
+        if len(self.choices or ()) > BALLOTS_REMEMBERED:
+            return None
+        counts = dict.fromkeys(self.choices or (), 0)
+        for text in map(_unpack_string, blobs):
+            counts[text] = counts.get(text, 0) + 1
+        return msgspec.msgpack.encode((counts, True), order="sorted")
+
     def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
         counts: Counter[str] = Counter()
         for ballot, count in Counter(blobs).items():

@@ -158,7 +158,9 @@ class SeatAssignments:
         is_running = rows["kind"] == HELD
         dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
         keys, starts, sizes = np.unique(rows["key"], return_index=True, return_counts=True)
-        is_unsealed = [key in self.open or key > self._last_sealed.get(job_of(key), 0) for key in keys.tolist()]
+        is_unsealed = [
+            key in self.open or key > self._last_sealed.get(job_of(key), 0) for key in keys.tolist()
+        ]
         is_awaited = self._leases.is_open(leases) & np.repeat(is_unsealed, sizes)
         np.maximum.at(roster.busy_until, connections, dues * is_awaited)
         holds = Holds(

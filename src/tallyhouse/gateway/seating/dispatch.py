@@ -375,7 +375,9 @@ class Dispatch:
         self.tasks += len(given)
         offers = [_make_offer(round_, now) for round_ in stack]
         if alike := stack[0].alike:
-            offers += [replace(offers[0], key=key, input=data) for _, key, data in filter(None, alike.values())]
+            offers += [
+                replace(offers[0], key=key, input=data) for _, key, data in filter(None, alike.values())
+            ]
         if any(map(_saved, stack)):
             for some, theirs, rows in resumed(stack, offers, given):
                 self._send(some, theirs, rows, now)

@@ -183,7 +183,9 @@ class QuietRounds(dict[int, QuietRound]):
             bundle = heapq.heappop(self._checks)[2]
             bundle.check_at, checked = math.inf, checked + len(bundle.keys)
             rounds, seats = self._of(bundle), bundle.seats
-            self._touch([each.round.key for each in rounds if each.fresh | each.story.covered(self.lost) != seats])
+            self._touch(
+                [each.round.key for each in rounds if each.fresh | each.story.covered(self.lost) != seats]
+            )
         slow: list[QuietRound] = []
         while self._timers and self._timers[0][0] <= clock:
             bundle = heapq.heappop(self._timers)[2]

@@ -3,28 +3,33 @@
 Any that may have to wait, or whose values may take more than one step, gets a look like any other round.
 """
 
+import hashlib
 from collections.abc import Generator
+from functools import lru_cache
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
+from tallyhouse.model._packing import pack
 from tallyhouse.model.question import checkable
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal import SealRecord, digest_of
 from tallyhouse.rounds.leading.closing import head_starts, sealing
 from tallyhouse.rounds.leading.closing.allowance import Allowance
 from tallyhouse.rounds.leading.closing.combining import Combined, combine
-from tallyhouse.rounds.leading.closing.name_marks import NameMarks
+from tallyhouse.rounds.leading.closing.name_marks import NameMarks, listed_hash
 from tallyhouse.rounds.leading.open_rounds import OpenRounds, blank
 from tallyhouse.rounds.leading.presence.fleet import Fleet
-from tallyhouse.rounds.leading.quiet import QuietRound
+from tallyhouse.rounds.leading.quiet import KEPT_WORDS, QuietRound, Story
 from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import _sheet
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.wire.mesh import job_of
 
 SMALL_SHARE = 64  # a round's values are small if so many times them are not worth a head start
-RUN_ROUNDS = 16  # that are sealed between two readings of the stopwatch
+RUN_ROUNDS = 64  # that are sealed between two readings of the stopwatch,
+RUN_BYTES = 256 << 10  # or fewer, if their values come to this
+
+ZoneCounts = dict[str, list[int]]
 
 
 class FullRounds:
@@ -39,11 +44,8 @@ class FullRounds:
         """Returns the keys of those that it had time and room for. Jobs take turns."""
         full = self._rounds.quiet.full
         spans = _sheet.spans_by_target(entry.runs) if full else {}
-        kinds: dict[tuple[int, int, str | None], list[QuietRound]] = {}
-        for key, quiet in full.items():
-            kinds.setdefault((job_of(key), id(quiet.round.spec), quiet.round.version), []).append(quiet)
         sealed: list[int] = []
-        turns = [(job, self._seal_alike(alike, entry, spans, sealed)) for (job, _, _), alike in kinds.items()]
+        turns = [(job, self._seal_job(job, entry, spans, sealed)) for job in full]
         for job, pieces in turns:
             if len(sealed) < most and allowance.has_time(job):
                 began = self._surroundings.stopwatch()
@@ -52,52 +54,100 @@ class FullRounds:
                 turns += [] if is_over else [(job, pieces)]
         return sealed
 
-    def _seal_alike(
-        self, rounds: list[QuietRound], entry: Entry, spans: dict[int, tuple[int, int]], sealed: list[int]
+    def _seal_job(
+        self, job: int, entry: Entry, spans: dict[int, tuple[int, int]], sealed: list[int]
     ) -> Generator[bool, None, None]:
-        machine, full, wall_time = self._machine, self._rounds.quiet.full, self._surroundings.wall_time()
-        labels = Labels(rounds[0].bundle.seats, 0, 0, 0, 0, 0, 0)
-        draft, counts = (
-            self._draft(rounds[0], labels),
-            dict[tuple[tuple[str, int], ...], dict[str, list[int]]](),
-        )
-        small_bytes = head_starts.WORTH_BYTES // SMALL_SHARE
-        for count, quiet in enumerate(rounds, 1):
-            round_, bundle = quiet.round, quiet.bundle
-            key, asked, (start, end) = round_.key, round_.asked, spans.get(round_.key, (0, 0))
-            del full[key]
-            is_small = machine.sheets[key].blob_bytes + end - start <= small_bytes
-            is_plain = not (quiet.failures or round_.stopped_with) and entry.clock < bundle.due
-            if draft is None or not (is_small and is_plain and round_.may_settle):
+        machine, rounds, wall_time = self._machine, self._rounds.quiet, self._surroundings.wall_time()
+        keys = rounds.full[job] = rounds.full.pop(job)  # it goes last in the next entry
+        drafts: dict[tuple[int, str | None], SealRecord | None] = {}
+        zones, names = _ZoneCounts(), _NameHashes(entry, machine)
+        small_bytes, clock = head_starts.WORTH_BYTES // SMALL_SHARE, entry.clock
+        bundle, work = None, 0
+        while keys:
+            if work >= RUN_BYTES:
+                work = 0
+                yield False
+            work += RUN_BYTES // RUN_ROUNDS
+            if (quiet := rounds.get(key := keys.popleft())) is None:
+                continue
+            round_, sheet, (start, end) = quiet.round, machine.sheets[key], spans.get(key, (0, 0))
+            if quiet.bundle is not bundle:
+                bundle, spec = quiet.bundle, round_.spec
+                if (kind := (id(spec), round_.version)) not in drafts:
+                    drafts[kind] = self._draft(quiet, wall_time)
+                draft = drafts[kind] if clock < bundle.due else None
+            size, is_plain = sheet.blob_bytes + end - start, not (quiet.failures or round_.stopped_with)
+            if draft is None or not (size <= small_bytes and is_plain and round_.may_settle):
                 self._rounds.touch([key])
                 continue
-            if (zones := tuple(quiet.zones().items())) not in counts:
-                counts[zones] = sealing.count_by_zone(dict(zones), bundle.seats, labels)
-            question = round_.question
+            asked, question, runs = round_.asked, round_.question, entry.runs[start:end]
             if bundle.inherited_at is not None:
                 question = checkable(question, asked.input_hash, asked.key, round_.version)
-            own = replace(
+            people, kinds, words, blobs, arrivals = _sheet.gather(key, sheet.accepted_runs, runs, 0, size)
+            seal = replace(
                 draft,
-                round=round_.number,
+                round=key & 0xFFFFFFFF,
                 key=asked.key,
                 question=question,
                 started=round_.started + round_.stood_still,
+                elapsed=clock - round_.started,
                 skipped=round_.skipped,
                 eligible=round_.eligible,
-                zones=counts[zones],
+                arrivals=arrivals,
+                zones=zones[quiet.story, bundle.seats],
+                result=spec.aggregate.combine_few(kinds, words, blobs),
+                contributors=hashlib.sha256(people).digest(),
+                names_hash=names[memoryview(people).cast("Q")[1::2].tobytes()],
             )
-            pieces = combine(own, _no_errors(), machine, entry, entry.runs[start:end], None, self._marks)
-            sealing.add_seal(_finish(pieces), round_, entry, wall_time)
+            if seal.result and len(kinds) == seal.fresh and not (spec.keep_values or round_.held_s):
+                force_setattr(seal, "digest", digest_of(seal))
+                entry.seals.append(seal)
+                entry.contributors.append(pack(people))
+            else:
+                pieces = combine(seal, _no_errors(), machine, entry, runs, None, self._marks)
+                sealing.add_seal(_finish(pieces), round_, entry, wall_time)
             sealed.append(key)
-            if not count % RUN_ROUNDS:
-                yield False
+            work += size
+        del rounds.full[job]
 
-    def _draft(self, quiet: QuietRound, labels: Labels) -> SealRecord | None:
+    def _draft(self, quiet: QuietRound, wall_time: float) -> SealRecord | None:
         """None if such a round does not close before its deadline."""
         round_, sample = quiet.round, blank(quiet.round, 0.0)
+        labels = _all_fresh(quiet.bundle.seats)
         self._fleet.setbacks.note(round_, labels, round_.started)
-        cause = sealing.why_close(sample, labels, 0, round_.started, is_decided=True)
-        return cause and sealing.draft_seal(self._cluster, self._machine, sample, labels, cause)
+        if (cause := sealing.why_close(sample, labels, 0, round_.started, is_decided=True)) is None:
+            return None
+        draft = sealing.draft_seal(self._cluster, self._machine, sample, labels, cause)
+        return replace(draft, sealed_at=wall_time, aggregate_hash=round_.spec.aggregate.digest)
+
+
+class _ZoneCounts(dict[tuple[Story, int], ZoneCounts]):
+    """By a story and its seats."""
+
+    def __missing__(self, kind: tuple[Story, int]) -> ZoneCounts:
+        story, seats = kind
+        return self.setdefault(kind, _count_zones(tuple(story.zones().items()), seats))
+
+
+class _NameHashes(dict[bytes, bytes | None]):
+    """Small seals' `names_hash`, by their contributors' ids."""
+
+    def __init__(self, entry: Entry, machine: Machine) -> None:
+        self._just_told, self._told = entry.names, machine.names
+
+    def __missing__(self, workers: bytes) -> bytes | None:
+        return self.setdefault(
+            workers, listed_hash(memoryview(workers).cast("Q"), self._just_told, self._told)
+        )
+
+
+@lru_cache(KEPT_WORDS)
+def _count_zones(zones: tuple[tuple[str, int], ...], seats: int) -> ZoneCounts:
+    return sealing.count_by_zone(dict(zones), seats, _all_fresh(seats))
+
+
+def _all_fresh(seats: int) -> Labels:
+    return Labels(seats, 0, 0, 0, 0, 0, 0)
 
 
 def _no_errors() -> Generator[bytes, None, list[str]]:

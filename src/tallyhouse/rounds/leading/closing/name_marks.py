@@ -4,7 +4,7 @@ The marks are in a hash table of arrays, in which all of a round's contributors 
 """
 
 import hashlib
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,12 @@ _SPREAD = np.uint64(0x9E3779B97F4A7C15)  # Fibonacci hashing, which keeps serial
 Words = NDArray[np.uint64]
 
 
+def listed_hash(workers: Iterable[int], just_told: dict[int, str], told: Names) -> bytes | None:
+    """The `names_hash` of a seal with at most LISTED_NAMES contributors."""
+    names = [just_told.get(each) or told.known(each) for each in workers]
+    return hashlib.sha256(name_lines(names)).digest() if all(names) else None
+
+
 class NameMarks:
     """It holds only names that the shard has logged, and none for longer than the shard does."""
 
@@ -31,8 +37,7 @@ class NameMarks:
     ) -> Generator[bytes, None, bytes | None]:
         """A seal's `names_hash`. None if a name is unknown, since a reader might be given it later."""
         if len(workers) <= LISTED_NAMES:
-            names = [just_told.get(each) or told.known(each) for each in workers.tolist()]
-            return hashlib.sha256(name_lines(names)).digest() if all(names) else None
+            return listed_hash(workers.tolist(), just_told, told)
         if told.turned != self._turned:
             self._turned = told.turned
             self._clear(_LEAST_BITS)

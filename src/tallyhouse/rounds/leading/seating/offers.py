@@ -174,7 +174,8 @@ class Offers:
         `first` stands for them, with no seat dealt. Returns each session's seats, and how many rounds.
         """
         first.round, seats, need = rounds[0], first.seats.seats, first.need
-        shares = self._follow_last_deal(first, seats) or self._share_out(first, seats)
+        repeats = max(DEAL_REPEATS, len(rounds) - 1)
+        shares = self._follow_last_deal(first, seats) or self._share_out(first, seats, repeats)
         if sum(count for _, count in shares) < seats.bit_count():
             return {}, 0, []
         more = 0
@@ -233,7 +234,9 @@ class Offers:
         last.repeats -= 1
         return last.counts
 
-    def _share_out(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
+    def _share_out(
+        self, open_round: Seating, seats: Bitmap, repeats: int = DEAL_REPEATS
+    ) -> list[tuple[Session, int]]:
         need, table, size = open_round.need, open_round.seats, open_round.round.input_bytes
         wanted = seats.bit_count()
         sessions = [
@@ -244,7 +247,7 @@ class Offers:
         is_new = seats == table.seats and not table.shares and isinstance(open_round, OpenRound)
         if is_new and (whole := one_gateway(sessions, open_round.round.spec, need, self._rng)):
             waits = whole.idle_workers(need) < wanted
-            repeats = min(DEAL_REPEATS, whole.offers(need).able // wanted - 1)
+            repeats = min(repeats, whole.offers(need).able // wanted - 1)
             self._last_deals[need] = _Deal(
                 (job_of(open_round.round.key), seats), [(whole, wanted)], repeats, waits
             )
@@ -267,7 +270,7 @@ class Offers:
             counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
         shares = [(session, count) for session, count in zip(sessions, counts, strict=True) if count]
         if not rest and seats == table.seats:
-            self._last_deals[need] = _Deal((job_of(open_round.round.key), seats), shares)
+            self._last_deals[need] = _Deal((job_of(open_round.round.key), seats), shares, repeats)
         return shares
 
     def withdraw(self, open_round: Seating, clock: float) -> None:
