@@ -4,6 +4,8 @@ Bucket `n` of a histogram holds the numbers up to `2 ** (n / STEPS)`, and so is 
 """
 
 import math
+from itertools import groupby
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -21,13 +23,15 @@ class SealTotals(Struct):
     seconds: Histogram = {}  # from start to seal,
     shares: Histogram = {}  # and that as a share of the deadline
 
-    def add(self, seal: SealRecord) -> None:
-        self.short += seal.status == "short"
-        self.partial += seal.status == "partial"
-        add_to(self.seconds, seal.elapsed)
-        add_to(self.shares, seal.elapsed / seal.deadline)
+    def add(self, *seals: SealRecord) -> None:
+        for (status, elapsed, deadline), alike in groupby(seals, attrgetter("status", "elapsed", "deadline")):
+            count = len(list(alike))
+            self.short += count * (status == "short")
+            self.partial += count * (status == "partial")
+            add_to(self.seconds, elapsed, count)
+            add_to(self.shares, elapsed / deadline, count)
 
 
-def add_to(histogram: Histogram, value: float) -> None:
+def add_to(histogram: Histogram, value: float, count: int = 1) -> None:
     bucket = math.ceil(STEPS * math.log2(max(value, LEAST)))
-    histogram[bucket] = histogram.get(bucket, 0) + 1
+    histogram[bucket] = histogram.get(bucket, 0) + count

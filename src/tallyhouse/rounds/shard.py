@@ -4,6 +4,8 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import groupby
+from operator import attrgetter
 
 from msgspec.msgpack import encode
 
@@ -14,9 +16,16 @@ from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import decode_entry
+from tallyhouse.rounds.replicated.entry import Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
+
+_SUMS = {
+    "results_fresh": attrgetter("fresh"),
+    "results_late": attrgetter("late"),
+    "seal_seconds": attrgetter("elapsed"),
+    "skipped_starts": attrgetter("skipped"),
+}
 
 
 class Shard:
@@ -33,6 +42,7 @@ class Shard:
         self.seal_totals: dict[str, SealTotals] = defaultdict(SealTotals)  # likewise, by team
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
+        self._proposed: tuple[bytes, Entry] | None = None  # unless decoding could change one of its commands
 
     def attach(self, name: Name, now: float) -> None:
         self._gateways[name] = None
@@ -56,22 +66,26 @@ class Shard:
         return self.leader.report(name, report, self.clock.read(now)) or self.leader.wake_at < before
 
     def apply(self, entry: bytes, now: float) -> None:
-        decoded = decode_entry(entry)
+        proposed, self._proposed = self._proposed, None
+        decoded = proposed[1] if proposed and proposed[0] == entry else decode_entry(entry)
         snapshot.check_format(decoded.format)
         self.clock.at_least(decoded.clock, now)
         answers = self.machine.apply(decoded)
         self.seals += decoded.seals
         if self.leader:
             self.leader.applied(decoded, answers, self.clock.read(now))
-            for seal in (seal for seal in decoded.seals if not seal.cancelled):
-                self.counters[f"seals_{seal.status}"] += 1
-                self.counters["results_fresh"] += seal.fresh
-                self.counters["results_late"] += seal.late
-                self.counters["seal_seconds"] += seal.elapsed
-                self.counters["overdue_seals"] += seal.elapsed > seal.deadline + 1
-                self.counters["skipped_starts"] += seal.skipped
-                if job := self.machine.jobs.get(seal.job_id):
-                    self.seal_totals[job.spec.team].add(seal)
+            for job_id, seals in groupby(decoded.seals, attrgetter("job_id")):
+                self._count(job_id, [seal for seal in seals if not seal.cancelled])
+
+    def _count(self, job_id: int, seals: list[SealRecord]) -> None:
+        counters, statuses = self.counters, [seal.status for seal in seals]
+        for status in set(statuses):
+            counters[f"seals_{status}"] += statuses.count(status)
+        for name, field in _SUMS.items():
+            counters[name] += sum(map(field, seals))
+        counters["overdue_seals"] += sum([seal.elapsed > seal.deadline + 1 for seal in seals])
+        if seals and (job := self.machine.jobs.get(job_id)):
+            self.seal_totals[job.spec.team].add(*seals)
 
     def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine, self.rest)
@@ -114,7 +128,10 @@ class Shard:
         if self.leader and self.leader.term != self.machine.cuts[-1].term:
             entry.term = self.leader.term
         entry.numbering = self.machine.numbering
-        return encode(entry)
+        data = encode(entry)
+        if all(isinstance(command, CheckedSubmit) for command in entry.commands):
+            self._proposed = data, entry
+        return data
 
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.

@@ -13,10 +13,10 @@ time. A round is **sealed** once it and all before it have settled, which only m
 """
 
 import heapq
+import itertools
 import math
 import zlib
 from collections import Counter
-from itertools import groupby
 
 from msgspec.structs import replace
 
@@ -72,7 +72,7 @@ class Machine:
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self._has_whole_labels = self._has_new_defaults = False
         self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash
-        self._settling = Settling(self, self._store, self._store_names)
+        self._settling = Settling(self, self._store, self._store_all, self._store_names)
 
     @property
     def epoch(self) -> int:
@@ -128,7 +128,7 @@ class Machine:
                 for page in pages.take_filled(self.open[key], self.sheets[key]):
                     self._store(*page)
         for key, errors in entry.errors.items():
-            self.open[key].errors = self.open[key].errors_with(errors)
+            self.open[key].errors = tuple(self.open[key].errors_with(errors))
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
         if entry.notes:
@@ -141,7 +141,7 @@ class Machine:
             self._settling.record(entry)
         for skip in entry.skips:
             self._skip(skip)
-        for opening, alike in groupby(entry.opens):
+        for opening, alike in itertools.groupby(entry.opens):
             self._open(opening, len(list(alike)))
         answers = [self._command(command) for command in entry.commands]
         if entry.outage:
@@ -338,25 +338,18 @@ class Machine:
         heapq.heapify(self.retiring)
 
     def _retire(self, key: int) -> None:
-        job = self.jobs[job_of(key)]
-        if key not in self.rounds:
+        job = self.jobs[key >> 32]
+        if (round_ := self.rounds.get(key)) is None:
             self._forget(job)
             return
-        round_ = self.rounds[key]
         is_early = round_.is_reviewed and self.clock <= round_.expires and job.state != "deleted"
         if is_early and not is_filled(self.sheets[key]):
             heapq.heappush(self.retiring, (round_.expires, key))
             return
         del self.rounds[key]
-        refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
-        if refusal == Code.SEAT_TAKEN and self.jobs.format > 3 and job.state == "deleted":
-            refusal = Code.JOB_CLOSED
-        sheet, number = self.sheets.pop(key), round_.number
-        if not round_.is_whole or sheet.others or refusal != round_.late_refusal:
-            expires = max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
-            self._store(
-                records.ledger_key(job.id, number), records.ledger_of(number, sheet, refusal), expires
-            )
+        sheet, number = self.sheets.pop(key), key & 0xFFFFFFFF
+        if not round_.is_whole or sheet.others or job.state == "deleted" or self.clock >= round_.expires:
+            self._store_ledger(job, round_, sheet)
         self.jobs.seats_held -= round_.spec.fanout
         self.jobs.seats[job.id] -= round_.spec.fanout
         self.jobs.unretired[job.id] -= 1
@@ -368,6 +361,17 @@ class Machine:
             if not self._unkeyed[job.id, round_.asked.input_hash]:
                 del self._unkeyed[job.id, round_.asked.input_hash]
         job.retired, job.retired_place = max(job.retired, number), max(job.retired_place, round_.place)
+
+    def _store_ledger(self, job: Job, round_: Round, sheet: _sheet.RoundResults) -> None:
+        """Unless it would say no more than the round's detail."""
+        refusal = round_.late_refusal if self.clock < round_.expires else Code.TOO_OLD
+        if refusal == Code.SEAT_TAKEN and self.jobs.format > 3 and job.state == "deleted":
+            refusal = Code.JOB_CLOSED
+        if not round_.is_whole or sheet.others or refusal != round_.late_refusal:
+            number, expires = round_.number, max(self.clock, round_.expires) + records.OUTCOME_MEMORY_S
+            self._store(
+                records.ledger_key(job.id, number), records.ledger_of(number, sheet, refusal), expires
+            )
 
     def _forget(self, job: Job) -> None:
         """A deleted job stays a while, so that a delayed create cannot bring it back."""
@@ -381,6 +385,12 @@ class Machine:
     def _store_names(self, names: list[tuple[int, str, float]]) -> None:
         for worker, name, until in names:
             self._store(records.name_key(worker), name.encode(), until)
+
+    def _store_all(self, new: list[tuple[bytes, bytes, float]]) -> None:
+        """As `_store` does for each, from format 5."""
+        keys, bodies, expiries = zip(*new, strict=True)
+        self.records += map(Record, itertools.count(self.seq + 1), keys, bodies, expiries)
+        self.seq, self.key_hash = self.seq + len(new), zlib.crc32(b"".join(keys), self.key_hash)
 
     def _store(self, key: bytes, body: bytes, expires: float) -> None:
         self.seq += 1

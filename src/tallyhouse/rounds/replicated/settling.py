@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
 REVIEW_S = 30.0  # after the seal of a round of such a job, by when its stragglers have answered
+LONG_RUN = 4  # of a job's seals in one entry
 
 Sealing = tuple[Round, SealRecord, bytes]  # the last is its contributors
 
@@ -35,22 +36,32 @@ class Settling:
         self,
         machine: "Machine",
         store: Callable[[bytes, bytes, float], None],
+        store_all: Callable[[list[tuple[bytes, bytes, float]]], None],
         store_names: Callable[[list[tuple[int, str, float]]], None],
     ) -> None:
-        self._machine, self._store, self._store_names = machine, store, store_names
+        self._machine, self._store_names = machine, store_names
+        self._store, self._store_all = store, store_all
 
     def record(self, entry: Entry) -> None:
         machine = self._machine
-        rounds = [machine.open.pop(round_key(seal.job_id, seal.round)) for seal in entry.seals]
+        rounds = [machine.open.pop(seal.job_id << 32 | seal.round) for seal in entry.seals]
         sealing = zip(rounds, entry.seals, entry.contributors, strict=True)
         runs = [list(run) for _, run in groupby(sealing, lambda each: (each[1].job_id, id(each[0].spec)))]
         if entry.format > 3:
             for run in runs:
                 self._keep_names(run)
-            if any(round_.due + RETELL_S < entry.clock for round_ in rounds):
+            if min([round_.started + round_.spec.deadline for round_ in rounds]) + RETELL_S < entry.clock:
                 self._store_names(machine.names.retell(entry.clock))
         for run in runs:
-            self._seal(machine.jobs[run[0][1].job_id], run, entry)
+            job, spec = machine.jobs[run[0][1].job_id], run[0][0].spec
+            may_be_plain = len(run) >= LONG_RUN and entry.format > 4 and not (spec.every or spec.keep_values)
+            for are_plain, some in groupby(run, _is_plain) if may_be_plain else [(False, iter(run))]:
+                if are_plain and not job.early_labels and job.state != "deleted":
+                    self._seal_plain(job, list(some), entry.clock)
+                else:
+                    self._seal(job, list(some), entry)
+            machine.open_specs.add(spec, -len(run))
+            _tally(job, [seal for _, seal, _ in run], entry.format)
 
     def _keep_names(self, run: list[Sealing]) -> None:
         """For as long as these rounds' contributor lists, whose time counts from the seal, however late."""
@@ -111,14 +122,74 @@ class Settling:
                 job.note_stored(asked.label)
             freed += held.cost_of_asked(asked)
             sheet.seal()
-            round_.sealed, round_.errors, round_.seats = True, [], b""
+            round_.sealed, round_.errors, round_.seats = True, (), b""
             round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
             self._settle(job, seal)
             round_.place = job.settled if version > 4 else 0
         held.add(job.id, -freed)
         machine.jobs.unretired[job.id] = unretired
-        machine.open_specs.add(spec, -len(run))
-        _tally(job, [seal for _, seal, _ in run], version)
+
+    def _seal_plain(self, job: Job, run: list[Sealing], clock: float) -> None:
+        """What `_seal` comes to for rounds that are `_is_plain`, at a third of its cost."""
+        machine, spec, job_id = self._machine, run[0][0].spec, job.id
+        keep_s, contributors_s, refusal = (
+            spec.keep or math.inf,
+            spec.contributors_kept_s,
+            run[0][0].late_refusal,
+        )
+        latest_due, cost_of = max(clock, job.latest_due), machine.jobs.held.cost_of_asked
+        sheets, retiring, prefix = machine.sheets, machine.retiring, records.label_key(job_id, b"")
+        stored: list[tuple[bytes, bytes, float]] = []
+        started, was_next, freed = math.nan, False, 0
+        for place, (round_, seal, contributors) in enumerate(run, job.settled + 1):
+            asked, number = round_.asked, seal.round
+            is_next = number == job.sealed + 1
+            if round_.started != started or is_next != was_next:
+                started, was_next, late_until = round_.started, is_next, round_.expires
+                sealed_by = clock if is_next else latest_due
+                retire_at = max(clock, min(late_until, clock + RESEND_S))
+                expires, remembered = (
+                    sealed_by + keep_s,
+                    max(retire_at, late_until) + records.OUTCOME_MEMORY_S,
+                )
+                detail_until = max(remembered, min(expires, sealed_by + contributors_s))
+                label_until, detail = (
+                    max(expires, remembered),
+                    Detail(b"", refusal=(refusal.value, remembered)),
+                )
+                job.retire_at, job.late_until = max(job.retire_at, retire_at), max(job.late_until, late_until)
+                job.kept_until = max(job.kept_until, expires)
+            detail.packed = contributors
+            label = records.Asked(
+                number,
+                asked.input_hash,
+                asked.request,
+                seal.version,
+                seal.status,
+                seal.needs,
+                False,
+                [],
+                expires,
+            )
+            stored += (
+                (records.seal_key(job_id, number), encode(seal), expires),
+                (records.detail_key(job_id, number), encode(detail), detail_until),
+                (prefix + asked.label, encode(label), label_until),
+            )
+            heapq.heappush(retiring, (retire_at, round_.key))
+            freed += cost_of(asked)
+            sheets[round_.key].seal()
+            round_.sealed, round_.is_whole, round_.errors, round_.seats = True, True, (), b""
+            round_.asked, round_.place = Queued(b"", asked.key, asked.label, b"", asked.input_hash), place
+            if is_next:
+                self._settle(job, seal)
+            else:
+                job.settle(number)
+        self._store_all(stored)
+        labels = [round_.asked.label for round_, _, _ in run]
+        job.note_stored(max(zip(map(len, labels), labels, strict=True))[1])
+        machine.jobs.held.add(job_id, -freed)
+        machine.jobs.unretired[job_id] += len(run)
 
     def _store_values(
         self, round_: Round, sheet: RoundResults, seal: SealRecord, sealed_by: float
@@ -170,6 +241,13 @@ class Settling:
         if machine.jobs.format == 4 or (machine.jobs.format > 4 and not following.may_settle):
             machine.jobs.originals.keep([following.key])
             following.held_s = following.held_by(seal, machine.clock)
+
+
+def _is_plain(sealing: Sealing) -> bool:
+    """Whether it is its key's first round, with every seat fresh and no value stored apart."""
+    round_, seal, _ = sealing
+    is_unusual = round_.asked.earlier or round_.stopped_with or round_.pages or seal.is_stored_apart
+    return seal.fresh == seal.fanout and seal.key is not None and bool(round_.asked.label) and not is_unusual
 
 
 def _are_next(job: Job, run: list[Sealing]) -> bool:

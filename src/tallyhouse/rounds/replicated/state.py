@@ -1,7 +1,7 @@
 """The jobs and rounds that a shard keeps in memory."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 import numpy as np
@@ -47,7 +47,7 @@ class Queued(Struct, array_like=True, gc=False):
     request: bytes = b""  # of the submit that queued it
     input_hash: bytes = b""  # see model.question
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
-    earlier: Earlier = []
+    earlier: Sequence[tuple[int, bytes]] = ()  # an empty list for each input would slow the collector
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
     owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
     is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count
@@ -148,8 +148,12 @@ class Job(Struct, array_like=True):
         """If every round before it has settled, it is sealed, with those that were waiting for it."""
         place = number - self.sealed - 1
         if place:
-            self.early.extend(bytes(max(0, place + 1 - len(self.early))))
+            if place >= len(self.early):
+                self.early.extend(bytes(place + 1 - len(self.early)))
             self.early[place], self.early_count = 1, self.early_count + 1
+            return
+        if not self.early:
+            self.sealed = number
             return
         count = min(self.next_unsettled(number) - 1, self.opened) - self.sealed
         del self.early[:count]
@@ -295,7 +299,7 @@ class Round(Struct, array_like=True, gc=False):
     eligible: int
     skipped: int
     sealed: bool = False
-    errors: list[str] = []  # samples, from failed seats
+    errors: tuple[str, ...] = ()  # samples, from failed seats
     seats: SeatLog | bytes = b""  # as last logged, until the seal; see Entry.seats
     version: str | None = ANY_VERSION  # of its workers; None is that of a handler that states no version
     stood_still: float = 0.0  # the shard's clock had, for this long in all, when it opened
@@ -367,7 +371,7 @@ class Round(Struct, array_like=True, gc=False):
         return Code.LATE_REFUSED if self.spec.late == "refuse" else Code.OTHER_QUESTION
 
     def errors_with(self, more: list[str]) -> list[str]:
-        return list(dict.fromkeys(self.errors + more))[:ERROR_SAMPLES]
+        return list(dict.fromkeys([*self.errors, *more]))[:ERROR_SAMPLES]
 
 
 def load_of(spec: JobSpec, extra: int = 0) -> float:
