@@ -114,7 +114,9 @@ class Bench:
             self.gateway.receive(Spans.of([(slot, data) for slot, data in due if data]), self.now)
             for _, report in self.gateway.step(self.now):
                 self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
-                self.rounds |= {seats.key & 0xFFFF: seats for seats in report.rounds}
+                self.rounds |= {
+                    key & 0xFFFF: each for each in report.rounds for key in (each.key, *each.alike)
+                }
             self._deliver()
 
     def _deliver(self):

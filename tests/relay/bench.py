@@ -39,7 +39,7 @@ class Node(Bench):
             self.rows += [np.frombuffer(report.results, RESULT)] if report.results else []
             self.retrying += report.retrying
             self.greeted = min(report.known_at, report.joining_since)
-            self.rounds |= {seats.key & 0xFFFF: seats for seats in report.rounds}
+            self.rounds |= {key & 0xFFFF: each for each in report.rounds for key in (each.key, *each.alike)}
         self.gateway.send(now)
         writes, drops = self.gateway.take_writes()
         written = [(self.links[to], data) for to, data in chain(*writes) if to in self.links]

@@ -229,7 +229,8 @@ class Bench:
             while node.reports and not node.lagging:
                 shard, report = node.reports.popleft()
                 for seats in report.rounds:
-                    self.note(f"{node.name} says of {_round(seats.key)}: {_told(seats)}")
+                    for key in (seats.key, *seats.alike):
+                        self.note(f"{node.name} says of {_round(key)}: {_told(seats)}")
                 self.shards[shard].report((0, node.name), report, self.now)
         for number, shard in self.shards.items():
             sealed = len(shard.seals)
@@ -240,7 +241,7 @@ class Bench:
                     f"sealed {_round(round_key(seal.job_id, seal.round))}: {seal.status}, {counts(seal)}"
                 )
             for (_, name), update in shard.leader.updates(self.now):
-                for order in update.fills:
+                for order in (each for order in update.fills for each in order.one_by_one()):
                     self.inputs_sent[order.key, name] += order.terms is not None
                     self.note(f"{name} is told of {_round(order.key)}: {_shown(order, 'add withdraw')}")
                 self.nodes[name].updates.append((number, decode(encode(update), type=Update)))

@@ -90,7 +90,7 @@ def test_it_logs_and_seals_what_a_table_would(monkeypatch, story, fields):
         return logs, [replace(seal, elapsed=0.0, digest=b"") for seal in seals], times
 
     *quietly, times = told()
-    monkeypatch.setattr(quiet, "MOST_SEATS", 0)
+    monkeypatch.setattr(quiet, "QUIET_SEATS", 0)
     *with_tables, usual_times = told()
     assert quietly == with_tables and times == pytest.approx(usual_times, abs=0.25)
 

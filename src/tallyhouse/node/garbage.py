@@ -15,17 +15,19 @@ import sys
 from time import monotonic
 
 YOUNG_S = 1.0
+BURST_OBJECTS = 30_000  # new ones, which are searched at once, as more would take over 10 ms
 GROWTH = 2  # of the heap, before all of it is searched; little here makes cycles that last
 SMALL_BLOCKS = 600_000  # a heap that takes about 40 ms to search
 LEAK_S = 3600.0
 BUSY_S = 0.005  # a loop that is this late with a timer has better things to do,
 MOST_PUT_OFF = 4  # but only so many times in a row
 TRIM_S = 60.0
+_NEVER = 2**31 - 1
 
 
 def collect_steadily() -> None:
     """Takes over from the automatic collector, for as long as the running loop lasts."""
-    gc.disable()
+    gc.set_threshold(BURST_OBJECTS, _NEVER)
     _Collector().step(math.inf)
 
 

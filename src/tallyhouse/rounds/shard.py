@@ -16,7 +16,7 @@ from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import Entry, decode_entry
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
 
@@ -42,7 +42,7 @@ class Shard:
         self.seal_totals: dict[str, SealTotals] = defaultdict(SealTotals)  # likewise, by team
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
-        self._proposed: tuple[bytes, Entry] | None = None  # unless decoding could change one of its commands
+        self._proposed: tuple[bytes, Entry] | None = None  # if applying it is the same as applying a copy
 
     def attach(self, name: Name, now: float) -> None:
         self._gateways[name] = None
@@ -129,7 +129,7 @@ class Shard:
             entry.term = self.leader.term
         entry.numbering = self.machine.numbering
         data = encode(entry)
-        if all(isinstance(command, CheckedSubmit) for command in entry.commands):
+        if not (entry.notes or entry.trails) and all(type(each) is CheckedSubmit for each in entry.commands):
             self._proposed = data, entry
         return data
 

@@ -26,7 +26,7 @@ from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RESULT, Alike, FillSeats, RoundSeats, job_of
 from tallyhouse.wire.worker import DECLINED, HELD
 

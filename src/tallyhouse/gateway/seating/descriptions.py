@@ -1,8 +1,8 @@
 """Describes the rounds that are due a report, as many at a time as a leader can read in one step.
 
-A description is **plain** if each seat waits for a slot or is with its first worker. Small rounds with the same
-plain description share one `RoundSeats`, which costs the leader little: see rounds/leading/quiet.py. A new leader
-is told it again without another look at the round, unless something has happened to that since.
+A description is **plain** if each seat waits for a slot or is with its first worker. Small rounds with the
+same plain description share one `RoundSeats`, which costs the leader little: see rounds/leading/quiet.py.
+A new leader is told it again without another look at the round, unless something has happened to that since.
 """
 
 from collections.abc import Callable

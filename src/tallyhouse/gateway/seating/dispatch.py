@@ -3,8 +3,8 @@
 A round's seats are tried once as they arrive. Rounds that arrive together share a stretch of the ring, and
 so share frames. Seats that find no worker then join one queue for all shards, in order of priority and
 weighted share. Each of those rounds has been tried on every worker that is free now, so the queue is looked
-at only when another worker comes free, and waiting costs nothing. A bundle never joins it: those of its rounds
-that cannot fill all their seats at once go on one by one.
+at only when another worker comes free, and waiting costs nothing. A bundle never joins it: those of its
+rounds that cannot fill all their seats at once go on one by one.
 
 A submitted input is started on the prospect of slots, and has no other chance. So if a higher priority comes
 between, its seats wait only until their `patience` ends. Admission sees to it that few are in that position.

@@ -4,8 +4,8 @@ Such a round is **quiet**. It has no seat table, only what is needed to make one
 and each gateway's last word. Any other news makes it **wake**, and those are then replayed into a `SeatTable`
 by the table's own methods. So no rule about a seat's label is here.
 
-Rounds that a job opened together share a `Bundle`. Those of them that were dealt alike share a `Story`, for as
-long as gateways say the same of them, so a report about many rounds is worked through once.
+Rounds that a job opened together share a `Bundle`. Those of them that were dealt alike share a `Story`, for
+as long as gateways say the same of them, so a report about many rounds is worked through once.
 """
 
 import math

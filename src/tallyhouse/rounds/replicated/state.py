@@ -20,7 +20,7 @@ RECENT_ROUNDS = 8
 LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
 OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its next input
 
-Earlier = list[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
+Earlier = Sequence[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 
 
 class Saved(Struct, array_like=True, gc=False):
@@ -47,7 +47,7 @@ class Queued(Struct, array_like=True, gc=False):
     request: bytes = b""  # of the submit that queued it
     input_hash: bytes = b""  # see model.question
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
-    earlier: Sequence[tuple[int, bytes]] = ()  # an empty list for each input would slow the collector
+    earlier: Earlier = ()  # an empty list for each input would slow the collector
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
     owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
     is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count

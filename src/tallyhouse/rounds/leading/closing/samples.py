@@ -53,9 +53,9 @@ class Samples:
                 began, key = stopwatch(), next(iter(self._waiting[job]))
                 round_, new = self._machine.open[key], entry.errors.get(key, [])
                 raw = self._take(key, 1)
-                if len(round_.errors + new) < ERROR_SAMPLES:
+                if len(round_.errors) + len(new) < ERROR_SAMPLES:
                     [text] = (_text_of(round_, code, blob) for code, blob in raw)
-                    if text not in round_.errors + new:
+                    if text not in (*round_.errors, *new):
                         entry.errors[key] = [*new, text]
                 allowance.charge(job, began)
 

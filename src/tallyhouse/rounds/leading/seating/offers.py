@@ -18,8 +18,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
 from tallyhouse.rounds.leading.hurry import hold_s, lull_at, task_s
 from tallyhouse.rounds.leading.notes import Resumes
