@@ -24,6 +24,7 @@ from tallyhouse.wire.mesh import job_of
 BLOCKED_ROUND_S = 0.0001  # for which waiting seats go without a look, for each quiet round,
 MOST_BLOCKED_S = 0.5  # and at most
 ENTRY_CHECKS = 4000  # rounds
+ENTRY_HURRIES = 1000
 STALE_TIMERS = 1000
 
 Run = tuple[int, int, bytes]  # a round, an outcome and the seats that have just had it
@@ -187,7 +188,7 @@ class QuietRounds(dict[int, QuietRound]):
                 [each.round.key for each in rounds if each.fresh | each.story.covered(self.lost) != seats]
             )
         slow: list[QuietRound] = []
-        while self._timers and self._timers[0][0] <= clock:
+        while self._timers and self._timers[0][0] <= clock and len(slow) < ENTRY_HURRIES:
             bundle = heapq.heappop(self._timers)[2]
             if bundle.due <= clock:
                 self._touch([each.round.key for each in self._of(bundle)])
