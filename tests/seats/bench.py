@@ -241,7 +241,7 @@ class Bench:
                     f"sealed {_round(round_key(seal.job_id, seal.round))}: {seal.status}, {counts(seal)}"
                 )
             for (_, name), update in shard.leader.updates(self.now):
-                for order in (each for order in update.fills for each in order.one_by_one()):
+                for order in (each for some in update.fills for each in some.one_by_one()):
                     self.inputs_sent[order.key, name] += order.terms is not None
                     self.note(f"{name} is told of {_round(order.key)}: {_shown(order, 'add withdraw')}")
                 self.nodes[name].updates.append((number, decode(encode(update), type=Update)))

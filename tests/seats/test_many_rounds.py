@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.gateway.seating.dispatch import STACK
 from tallyhouse.gateway.session import REPORT_ROUNDS
 from tallyhouse.rounds.leading.looks import Looks
 from tallyhouse.rounds.leading.seating.offers import Offers
@@ -88,15 +89,18 @@ def test_rounds_that_waited_for_an_earlier_seal_are_sealed_over_several_steps(mo
 
 def test_a_gateway_describes_few_rounds_while_its_leader_is_busy_and_all_of_them_soon_after():
     bench = Bench(deadline=60)
-    bench.hire("aaa", slots=1024)
+    workers = bench.hire("aaa", slots=1024)
     bench.submit(4 * REPORT_ROUNDS)
     bench.run(2)
+    workers[0].hang_up()  # so that each round needs a table
+    bench.run(0.5)
     bench.elect()
     bench.run(TICK_S)
     bench.run(0.1, leaders=False)
-    assert sum(len(report.rounds) for _, report in bench.nodes["a"].reports) == REPORT_ROUNDS
+    described = sum(1 + len(each.alike) for _, report in bench.nodes["a"].reports for each in report.rounds)
+    assert REPORT_ROUNDS <= described < REPORT_ROUNDS + STACK
     bench.run(0.1)
-    assert bench.labels(4 * REPORT_ROUNDS) == {"running": 3}
+    assert bench.labels(4 * REPORT_ROUNDS)["running"] == 2
 
 
 def test_jobs_take_turns_and_an_overdue_round_goes_first_in_its_job():

@@ -17,6 +17,7 @@ PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs 
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
 RESPITE_S = 1.0  # so there are none for this long
+OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
 
 
 class Pacer:
@@ -29,7 +30,8 @@ class Pacer:
         self._misses, self._respite_ends = 0, -math.inf
 
     def suit(self, specs: list[JobSpec]) -> None:
-        self._slowest = min((min(s.deadline, s.every or math.inf) / 10 for s in specs), default=math.inf)
+        spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
+        self._slowest = min(spans, default=math.inf) / 10
 
     def pace(self, clock: float) -> float:
         """Batches gather for longer when many rounds share them, and when those can afford the wait."""
