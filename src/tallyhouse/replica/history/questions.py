@@ -15,7 +15,7 @@ from tallyhouse.errors import Conflict
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED
 from tallyhouse.rounds.replicated.jobs import another_input
 from tallyhouse.rounds.replicated.records import Asked
-from tallyhouse.rounds.replicated.state import Earlier, Job
+from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
 from tallyhouse.wire.calls import Insisting, Submit
 
 
@@ -104,7 +104,7 @@ def _best_of(rounds: list[Asked]) -> Asked:
     return next((asked for asked in rounds if asked.has_grade), rounds[0])
 
 
-def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> Earlier:
+def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> FrozenEarlier:
     """For the record of the key's next round, which is for that version.
 
     It is the key's grades, and the short rounds that show a current input or are another version's answer.
@@ -120,4 +120,4 @@ def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> E
             or any(grade.input_hash != asked.input_hash for grade in grades)
         )
     ]
-    return [(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]]
+    return tuple([(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]])

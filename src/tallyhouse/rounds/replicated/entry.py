@@ -7,7 +7,7 @@ from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord, Trail
-from tallyhouse.rounds.replicated.state import Earlier, SeatLog
+from tallyhouse.rounds.replicated.state import FrozenEarlier, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
 from tallyhouse.wire.mesh import SeatNote
@@ -36,7 +36,7 @@ class CheckedSubmit(Struct, tag=True):
     checked: int  # history had no round with its key after `replaces`, when this many had settled
     opening: Open | None = None  # used if its round is the next, which saves an entry
     replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
-    earlier: Earlier = []  # and those of its rounds that are worth remembering
+    earlier: FrozenEarlier = ()  # and those of its rounds that are worth remembering
     outdone: tuple[bytes, bytes] | None = None  # the request and the input's hash of `replaces`
 
 

@@ -21,6 +21,7 @@ LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
 OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its next input
 
 Earlier = Sequence[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
+FrozenEarlier = tuple[tuple[int, bytes], ...]  # an empty list for each open round would slow the collector
 
 
 class Saved(Struct, array_like=True, gc=False):
@@ -47,7 +48,7 @@ class Queued(Struct, array_like=True, gc=False):
     request: bytes = b""  # of the submit that queued it
     input_hash: bytes = b""  # see model.question
     version: str | None = UNDECIDED  # that its caller is bound to, which counts if the job names none
-    earlier: Earlier = ()  # an empty list for each input would slow the collector
+    earlier: FrozenEarlier = ()
     is_withdrawn: bool = False  # by a cancel. It has lost its input, and its key no longer leads to it.
     owners: tuple[bytes, ...] = ()  # the runs that were given it, unless any other caller was
     is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count
