@@ -112,3 +112,25 @@ Two ran together on a machine that stalled them for seconds, and broke only rule
   freeze, and dealt again at no cost since nobody acknowledged it. The audit took the last to arrive for the last offered, and now excuses a task that was held up.
 - **A seat was failed while a live worker held it.** No drill showed it, but a story does. A task that had arrived unacknowledged is dealt again in the same attempt, and
   the second worker's failure labelled the seat while the first still ran. Any seat that was dealt twice now stays owed while a worker has it. Whether this is what was seen cannot be told.
+
+## A queue that started all at once
+
+A fault test once gave a seal of 11 where all 12 workers lived. They were behind one relay, which froze for 4 s, and the deadline was 30 s.
+
+**The wrong guess was that a seat had left the base.** About 1,300 real faults, some of which stopped a process at a random line, and 340 simulated seeds gave
+no such seal. The test's log also misled: only six workers complained at the second freeze, because a worker repeats no complaint within 10 s.
+
+A probe for rounds older than 9 s found the cause. Two runs had thousands of rounds open, for a fleet that answers nine a second. With no able worker,
+every input has its slots, since an input never waits for workers that do not exist. A frozen relay's workers were allowed 0.75 s, and take 2 s to come back. So each
+freeze started the whole queue. That was usually 22 inputs. But `map` doubles its window when more rounds are open, and if it asked before the workers had left the live count, the two fed each other.
+
+| Two freezes, one run each | Rounds started in one second | Longest round | Values that `map` gave |
+| --- | --- | --- | --- |
+| Before, the default window (six runs) | 21 to 24 | 8 to 10 s | 12 |
+| Before, windows of 185, 200 and 215 | 181 to 211 | 30 s | 11 and 12 |
+| Now, a window of 215 | 7 | 3.8 s | 12 |
+
+Those seals were honestly `partial`. The failed run's own seal was not kept, so that this was its cause is inferred from the same symptom.
+
+Now a job that has a round open starts no other while its floor needs workers that are awaited. It covers a paused fleet and a lost gateway too. Holding a job's first round
+as well would delay the short seal that tells a user that the fleet is dead.

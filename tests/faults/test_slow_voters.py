@@ -103,5 +103,6 @@ def test_a_complete_panel_has_every_judge_of_a_busy_fleet(tmp_path, has_relay):
             time.sleep(6)
             fault(cluster)
         ended.set()
-        assert {seal.value for seal in grading.result()} == {12}
+        thin = [str(seal.explain()) for seal in grading.result() if seal.record.fresh != 12]
+        assert {seal.value for seal in grading.result()} == {12}, "\n".join(thin[:5])
         assert not [seal for seal in job.seals(follow=False) if seal.record.silent or seal.record.unoffered]

@@ -53,6 +53,7 @@ def _arithmetic(plan, seal):
         "its seats": sum(seats) == seal.fanout and min(seats) >= 0,
         "the parts of its owed seats": 0 <= seal.waiting <= seal.owed - seal.unknown <= seal.owed,
         "its zones' totals": [sum(column) for column in zip(*seal.zones.values(), strict=True)] == seats,
+        "having every worker": not plan.is_whole or seal.fresh == seal.fanout,
         "its fan-out": seal.fanout in plan.fanouts,
         "its failures": sum(seal.failures.values()) == seal.failed,
         "its quorum": seal.closed_by != "quorum" or status == "complete",

@@ -6,7 +6,7 @@ from itertools import product
 
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
-from tests.sim.system.fleet import Fleet
+from tests.sim.system.fleet import ANY_VERSION, Fleet
 from tests.sim.system.sealed_round import (
     ELECTION_S,
     LIVE_S,
@@ -138,7 +138,7 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
         seen.tally["inputs_that_waited"] += opened > accepted + SLACK_S
         if opened > accepted + PROMPT_S:
             reasons = _other_reasons_to_wait(seen, plan) + _short_of_slots(seen, fleet, plan)
-            idle = intervals.gaps(reasons, accepted, opened)
+            idle = intervals.gaps(reasons + _awaiting_workers(seen, fleet, plan, number), accepted, opened)
             if long := [(start, end) for start, end in idle if end - start > PROMPT_S]:
                 yield (
                     f"an input waited for no busy slot that it needed: round {plan.id, number}, of fan-out "
@@ -161,6 +161,20 @@ def _short_of_slots(seen, fleet, plan):
             lambda states, n=fanout: "busy" in states and states.count("idle") < n, spans
         )
     return reasons
+
+
+def _awaiting_workers(seen, fleet, plan, number):
+    """When an earlier round of the job was open, and its floor needed workers that were awaited."""
+    earlier = [seen.seal(plan.id, each) for each in range(1, number) if (plan.id, each) in seen.seals]
+    open_until = max(map(seen.sealed_at, earlier), default=0.0) if len(earlier) == number - 1 else math.inf
+    reasons = []
+    for tag, fanout in (plan.spec.panel or {None: max(plan.fanouts)}).items():
+        workers = fleet.matching(plan, plan.spec.version or ANY_VERSION, tag)
+        reasons += intervals.where(
+            lambda states, n=fanout: "awaited" in states and states.count("able") < share(plan.spec.floor, n),
+            [span for worker in workers for span in fleet.presence(worker, plan)],
+        )
+    return intervals.within(intervals.union(reasons), 0.0, open_until)
 
 
 def _other_reasons_to_wait(seen, plan):
@@ -209,8 +223,8 @@ def _has_a_gateway_behind(seen, at):
         return True
     lately = seen.troubles(at - LIVE_S - CATCH_UP_S, at)
     ran_late = any(trouble.undone_at <= at or trouble.harm == "lag" for trouble in lately)
-    catch_up_s = CATCH_UP_S + BEHIND_S * _misses_workers(seen, at)  # which may have left it for another
     for node in seen.nodes:
+        catch_up_s = CATCH_UP_S + BEHIND_S * _misses_workers(seen, node, at)  # which may have left it
         halts = [halt for halt in seen.halts if halt.node == node and not halt.killed]
         is_silent = any(halt.part == FRONT and halt.start <= at < halt.end for halt in halts)
         freezes = [(halt.start, halt.end) for halt in halts if halt.part[0] == "gateway"]
@@ -222,8 +236,8 @@ def _has_a_gateway_behind(seen, at):
 
 def _has_a_relay_behind(seen, at):
     """Whether one was catching up after a long stall, or was in another just after it had run late."""
-    head_start_s = QUIET_S * _misses_workers(seen, at)  # whose last news is older than the stall
     for relay in {trouble.node for trouble in seen.relay_trouble}:
+        head_start_s = QUIET_S * _misses_workers(seen, relay, at)  # whose last news is older than the stall
         troubles = [trouble for trouble in seen.relay_trouble if trouble.node == relay]
         ran_late = any(at - LIVE_S - CATCH_UP_S <= trouble.undone_at <= at for trouble in troubles)
         stalls = [
@@ -234,8 +248,13 @@ def _has_a_relay_behind(seen, at):
     return False
 
 
-def _misses_workers(seen, at):
-    spans = [span for spans in seen.absences.values() for span in spans if span.end < math.inf]
+def _misses_workers(seen, place, at):
+    workers = [
+        worker
+        for worker, visits in seen.visits.items()
+        if any(visit.knocked <= at and place in (visit.node, visit.relay) for visit in visits)
+    ]
+    spans = [span for worker in workers for span in seen.absences[worker] if span.end < math.inf]
     return any(span.start <= at and at - LIVE_S <= span.end for span in spans)
 
 

@@ -64,6 +64,9 @@ class Clients:
             self._spawn(node, self._follow(node))
         self._spawn(self._node, self._follow_in_any_order(self._node))
         await asyncio.sleep(0.0 if plan.spec.every else self.world.workload.quiet_s)
+        while plan.is_whole and not self.world.closing:
+            unanswered = sum((plan.id, number) not in self.seen.answers for number in plan.accepted)
+            await (self._submit() if unanswered < self.world.workload.backlog else asyncio.sleep(RETRY_S))
         while not self.world.closing and random.random() > 0.015:
             await asyncio.sleep(random.uniform(0, 0.7))
             if random.random() < 0.1:

@@ -98,6 +98,13 @@ class Evidence:
             for gap in self.gaps(worker)
         )
 
+    def waits(self, worker, plan):
+        """When it may have been awaited. The gateway that it left cannot tell when it is back."""
+        grace_s = min(plan.patience_s, WAY_BACK_S)
+        ends = [(gap, self._latest_end(gap, plan, gap.known_at)) for gap in self.gaps(worker)]
+        waits = [(gap.start, min(gap.known_at + grace_s, end) + LATE_S) for gap, end in ends]
+        return waits + [(at, at + grace_s + LATE_S) for at in self.late_partings]
+
     def _latest_end(self, gap, plan, at):
         causes = [cause for cause in gap.causes if cause.at <= at]
         is_closed = all(c.is_own for c in causes) and any(self._is_seen_to_close(c) for c in causes)

@@ -21,6 +21,10 @@ GENTLE = (
 AT_LEADERS = "fault_failover", "fault_two_failovers", "fault_mid_ask", "fault_mid_seal"
 OUTAGES = "no_majority", "half_thaw", "power_cut"
 LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
+COORDINATORS = (
+    "kill", "kill_gateway", "rolling_restart", "reboot", "pause", "freeze", "starve", "terminate",
+    "sent_away", "failover", "isolate", "reset", "no_majority", "gateways_thaw", "two_losses",
+)  # fmt: skip
 MIXES = "any", "any", "any", "gentle", "gentle", "outages", "outages", "workers"  # a seed draws one,
 OTHER_MIXES = ("hearing",)  # and these must be asked for
 
@@ -45,7 +49,9 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
             return [*hearing_faults.SPLITS * 2, "worker_deaths"]
         if mix == "hearing":
             return [*self._some(hearing_faults.KINDS) * 3, self.random.choice(["failover", "worker_deaths"])]
-        if mix == "gentle":
+        if self.world.workload.backlog:
+            kinds = self.random.sample(COORDINATORS, self.random.randint(1, 5))
+        elif mix == "gentle":
             kinds = self._some(GENTLE)
         elif mix == "workers":
             kinds = [*self._some(worker_faults.KINDS), *self._some(worker_faults.PASSING)]

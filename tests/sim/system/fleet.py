@@ -50,6 +50,13 @@ class Fleet:
         unheard = intervals.gaps(self._evidence.audible(worker))
         return intervals.gaps(full + unheard + self.maybe_benched(worker, plan))
 
+    def presence(self, worker, plan):
+        """(start, end, "able") where it surely was, and (start, end, "awaited") where it may have been."""
+        evidence = self._evidence
+        unable = intervals.gaps(evidence.audible(worker)) + self.maybe_benched(worker, plan)
+        spans = [(start + SETTLE_S, end, "able") for start, end in intervals.gaps(unable)]
+        return spans + [(*span, "awaited") for span in evidence.waits(worker, plan)]
+
     def _slots_in_use(self, worker):
         """(start, end, "open" or "late"). A result that is still leaving the worker holds its slot."""
         spans = []

@@ -117,6 +117,7 @@ class Plan:
     spec: Any
     fanouts: set[int]
     patience: float | None = None  # if it set one
+    is_whole: bool = False  # every seal must have every worker
     inputs: list = field(default_factory=list)  # standing ones
     rescheduled: bool = False  # its period was changed, or it was paused
     pauses: list[Span] = field(default_factory=list)

@@ -52,6 +52,12 @@ def test_no_promise_breaks_among_tens_of_workers(seed):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("seed", range(12))
+def test_every_seal_is_whole_while_only_the_coordinator_fails(seed):
+    simulate(seed, workload="whole")
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_no_promise_breaks_among_hundreds_of_workers(seed):
     simulate(seed, workload="throng")

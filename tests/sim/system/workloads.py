@@ -28,6 +28,7 @@ class Workload(NamedTuple):
     drifts: tuple = (0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3)  # the most by which a clock's rate is out
     syncs_s: tuple = (0.001, 0.004, 0.01)
     snapshot_entries: tuple = (15, 50, 20_000)
+    faults_s: float = 4.0  # for which faults strike
     fault_gaps_s: tuple = (0.15, 0.4, 1.0, 2.0)
     resends: tuple = (0.0, 0.05, 0.2)  # the share of a worker's frames that carry some
     versions: tuple = ((None,),) * 4 + (("1",), ("1", "1", "2"), (None, "1"))  # of the fleet's handlers
@@ -68,6 +69,7 @@ class Workload(NamedTuple):
     groups: tuple = ()  # the nodes of the catalog and of each shard, if not every node has every group
     is_aimed: bool = False  # just one worker is slow, and faults strike it, its relay or its node
     is_large: bool = False  # the cluster acts as a large one does, whatever the seed
+    backlog: int = 0  # if any, the driver only keeps so many inputs unanswered, and no fault strikes a worker
 
 
 LONG = Workload(
@@ -131,6 +133,24 @@ CROWD = Workload(
     slow_minority=0.1,
     fanout_shares=(0.1, 0.1, 0.3, 1.0),
     faults=("machines_die", "worker_stalls"),
+)
+# No worker dies and none is spare, so every seal must have them all, whatever befalls the coordinator.
+WHOLE = FULL._replace(
+    backlog=8,
+    workers=(4, 8, 12),
+    gateways=(1, 2),
+    jobs=(1,),
+    relays=(0, 1, 1, 2),
+    versions=((None,),),
+    deadlines_s=(30.0,),
+    patiences_s=(None,),
+    attempts=(2, 3, 3),
+    periods_s=(None,),
+    cancel_share=0.0,
+    slow_minority=0.01,
+    fast_s=0.4,
+    faults_s=10.0,
+    fault_gaps_s=(1.0, 2.0, 4.0),
 )
 TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
@@ -204,6 +224,7 @@ WORKLOADS = {
     "crowd": CROWD,
     "throng": CROWD._replace(share=0, workers=(150, 250), relays=(0, 24, 24), slow_minority=0.02),
     "full": FULL,
+    "whole": WHOLE,
     "overlapping": FULL._replace(jobs=(1,), relays=(0,), slots=(8,), deadlines_s=(6.0,), periods_s=(0.3,)),
     "straggling": Workload(
         share=0,
@@ -256,7 +277,7 @@ def plan_job(random, workload, number, shard, workers, versions):
         spec = replace(spec, fanout=0, panel=random.choice(workload.panels))
     if (patience := random.choice(workload.patiences_s)) is not None:
         spec = replace(spec, patience=patience)
-    return Plan(number, shard, kind, spec, {spec.fanout}, patience)
+    return Plan(number, shard, kind, spec, {spec.fanout}, patience, bool(workload.backlog))
 
 
 def answer(kind, random, flaws, value_bytes):

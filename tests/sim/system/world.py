@@ -22,7 +22,6 @@ from tests.sim.system.worker import Worker
 from tests.sim.system.workloads import WORKLOADS, plan_job, workload_of
 
 MEMORY = "/dev/shm"  # for the history's SQLite files
-FAULTS_S = 4.0
 SETTLE_S = 15.0
 
 
@@ -90,7 +89,7 @@ class World:
         jobs = self._found()
         self.clock.after(self.hand_back_s, self._hand_back)
         faults, random = Faults(self, only, mix), self.random
-        gap_s, ends = random.choice(self.workload.fault_gaps_s), self.clock.now + FAULTS_S
+        gap_s, ends = random.choice(self.workload.fault_gaps_s), self.clock.now + self.workload.faults_s
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5, ends - self.clock.now + 1e-6))
             faults.inject()

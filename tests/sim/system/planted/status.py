@@ -12,6 +12,7 @@ from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds.leading.closing.ballots import Ballots
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
 from tallyhouse.rounds.leading.presence.hearing import Hearing
 from tallyhouse.rounds.leading.presence.outages import Outages
@@ -26,6 +27,7 @@ from tallyhouse.rounds.leading.seating.waits import Waits
 from tallyhouse.rounds.leading.tending import Tending
 from tests.sim.system.planted.bug import bug
 from tests.sim.system.planted.stories import (
+    BACKLOG,
     BRISK,
     CHURN,
     IDLE,
@@ -224,6 +226,11 @@ def a_seats_second_worker_is_forgotten(unseat, round_, workers, seats):
 def one_miss_benches(strike_overdue, benching, need, connections, now, key):
     for _ in range(4):
         strike_overdue(benching, need, connections, now)
+
+
+@bug(Fleet, "is_away", BACKLOG, "having every worker")
+def a_whole_queue_starts_while_its_workers_are_away(*_):
+    return False
 
 
 # No seat stays in the base for longer than it should.

@@ -87,6 +87,11 @@ CHURN = PANEL.but(
     late_policies=("refuse",),
     fault_gaps_s=(0.15,),
 )
+# Far more inputs wait than the fleet could answer within one deadline.
+BACKLOG = Story(
+    WORKLOADS["whole"]._replace(**PLAIN | {"relays": (1,), "fault_gaps_s": (2.0,)}),
+    ("relay_freeze",),
+).but(workers=(3,), slots=(1,), backlog=50, deadlines_s=(9.0,), faults_s=1.0, kinds=("sum",))
 SPLIT = Story(WORKLOADS["split"]._replace(**PLAIN), ("split",))
 CANCELS = Story(WORKLOADS["cancels"]._replace(**PLAIN), (NO_FAULT,))
 UNLIKE = Story(WORKLOADS["unlike"]._replace(**PLAIN | {"jobs": (2,)}), (NO_FAULT,))

@@ -131,6 +131,12 @@ class Fleet:
         self._passable_since.pop(job.id, None)
         return True
 
+    def is_away(self, spec: JobSpec, need: Need) -> bool:
+        """Whether it lacks its floor of such workers only for want of some that are awaited."""
+        need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
+        lacking = spec.floor_count - self.total(need).able
+        return lacking > 0 and lacking <= self._sessions.awaited(need, spec.patience_s)
+
     def is_uncounted(self, spec: JobSpec) -> bool:
         """Whether some gateway has yet to say how many workers it has for a new job."""
         need = spec.need.untimed

@@ -24,7 +24,7 @@ from tallyhouse.rounds.leading.presence.outlook import LAG_S, Outlook
 from tallyhouse.rounds.leading.presence.splits import Splits
 from tallyhouse.rounds.leading.seating.seat_table import Witness
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S
+from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, grace_s
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     IDLE_SILENT_S,
@@ -191,9 +191,16 @@ class Sessions:
         self._rolls_until = {need: until for need, until in self._rolls_until.items() if clock < until}
         return list(self._rolls_until)
 
-    def excused(self, need: Need, grace_s: float) -> int:
+    def awaited(self, need: Need, patience: float) -> float:
+        """At most so many such workers are out of reach, and may be back."""
+        if self.outlook.greeted < self._lost_at + grace_s(patience):
+            return math.inf
+        unsure = sum(session.offers(need).unsure for session in self)
+        return unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
+
+    def excused(self, need: Need, wait_s: float) -> int:
         """At most so many such workers are on their way back from a gateway's or a relay's trouble."""
-        recent = (session for session in self if self.outlook.greeted < session.excused_since + grace_s)
+        recent = (session for session in self if self.outlook.greeted < session.excused_since + wait_s)
         return sum(session.offers(need).excused for session in recent)
 
     def unheard(self, need: Need, patience: float) -> int:

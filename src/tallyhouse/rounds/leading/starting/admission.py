@@ -12,6 +12,9 @@ a round as soon as one of these holds:
 - It can save free slots no longer, a lower priority would take them, and its own open rounds will free the
   rest in time. Its seats then wait at gateways, which give each slot to the highest priority.
 
+Workers that are awaited do exist, and the job's open rounds have their slots. So while its floor needs them,
+it has no more rounds start. Otherwise its whole queue would, and their deadlines would pass in line.
+
 A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
 another line is ahead of it: see rivals.py.
 
@@ -337,13 +340,16 @@ class Admission:
             return None
         if self._overload.holds_back(job.spec):
             return None
+        has_rounds = job.open_count or self._opened_by_job[job.id]
         for need in choices:
             wants, may_open = [], True
             for tag, part in _parts(need):
                 supply = self._supply(job, specs[tag], part)
                 demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
-                if supply.claims and (ahead := self._ahead_of(job, part, line)):
+                if has_rounds and self._fleet.is_away(specs[tag], part):
+                    may_open = False
+                elif supply.claims and (ahead := self._ahead_of(job, part, line)):
                     may_open &= has_slots_to_spare(specs[tag], supply, demand, ahead)
                 elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
                     flow = line.flows[tag] if line else None
@@ -365,7 +371,12 @@ class Admission:
         is_plain = spec.fanout <= SMALL_SEATS and not (
             spec.panel or (supply.claims and self._rivals_of(job, need))
         )
-        if demand is None or not is_plain or self._fleet.throttles.paces(job):
+        if (
+            demand is None
+            or not is_plain
+            or self._fleet.throttles.paces(job)
+            or self._fleet.is_away(spec, need)
+        ):
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         most = int(min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings))

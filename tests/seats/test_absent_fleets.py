@@ -1,0 +1,57 @@
+"""A queue does not all start just because its workers are out of reach for a moment."""
+
+import pytest
+
+from tests.seats.bench import Bench, counts
+
+INPUTS = 40  # which take the fleet two deadlines
+
+
+def pause(bench, workers):
+    for worker in workers:
+        worker.freeze()
+    bench.run(2.2)
+    for worker in workers:
+        worker.frozen = False
+
+
+def lose_their_gateway(bench, workers):
+    bench.nodes["a"].kill()
+    come_back_slowly(bench, workers)
+
+
+def send_them_away(bench, workers):
+    for worker in workers:
+        bench.nodes["a"].gateway.connections.move(worker.connection, [], bench.now)
+        worker.hang_up()
+    come_back_slowly(bench, workers)
+
+
+def come_back_slowly(bench, workers):
+    bench.run(2.2)  # as from a frozen relay
+    for worker in workers:
+        worker.connect("b")
+
+
+def busy_fleet(inputs):
+    bench = Bench(deadline=6, floor=0.5)
+    workers = bench.hire("aaa", work_s=0.3, slots=1)
+    bench.submit(inputs)
+    bench.run(0.5)
+    return bench, workers
+
+
+@pytest.mark.parametrize("fault", [pause, lose_their_gateway, send_them_away])
+def test_a_queue_waits_for_workers_that_are_on_their_way_back(fault):
+    bench, workers = busy_fleet(INPUTS)
+    fault(bench, workers)
+    bench.run(16)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}] * INPUTS
+
+
+def test_a_queue_starts_once_its_workers_patience_has_run_out():
+    bench, workers = busy_fleet(10)
+    for worker in workers:
+        worker.freeze()
+    bench.run(4 + 6)
+    assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 9
