@@ -15,6 +15,7 @@ import numpy as np
 from tallyhouse.wire.mesh import TICK_S
 
 BUCKET_S = 0.5  # slow rounds are grouped by when they would usually have been answered
+SPAN_S = 4
 
 
 class Accounts:
@@ -36,19 +37,22 @@ class Accounts:
 
     def cpu(self, begin, end, least=0.004):
         """A line for each role and unit of work, with each function's cores and calls a second."""
-        roles = defaultdict(lambda: defaultdict(lambda: np.zeros(2)))
-        for name, rows in self.within("spent", begin - 0.1, end + 0.1):
-            first, last = rows[0][1], rows[-1][1]
-            spent = {key: np.subtract(row, first.get(key, 0)) / (1e9, 1) for key, row in last.items()}
-            for key, row in spent.items():
-                roles[_role(name)][key] += row / (end - begin)
-        for role, rows in sorted(roles.items()):
+        for role, rows in sorted(self._spent(begin, end).items()):
             yield f"{role} {sum(cores for cores, _ in rows.values()):.2f}"
             for unit, keys in itertools.groupby(sorted(rows), lambda key: key.split()[0]):
                 costs = [(key.split()[1].split(".")[-1], *rows[key]) for key in keys]
                 named = [f"{name} {cores:.3f} {calls:.0f}/s" for name, cores, calls in costs if cores > least]
                 if named:
                     yield f"  {unit} {sum(cores for _, cores, _ in costs):.2f}: {', '.join(named)}"
+
+    def _spent(self, begin, end):
+        roles = defaultdict(lambda: defaultdict(lambda: np.zeros(2)))
+        for name, rows in self.within("spent", begin - 0.1, end + 0.1):
+            first, last = rows[0][1], rows[-1][1]
+            spent = {key: np.subtract(row, first.get(key, 0)) / (1e9, 1) for key, row in last.items()}
+            for key, row in spent.items():
+                roles[_role(name)][key] += row / (end - begin)
+        return roles
 
     def lines(self, role, begin, end, most=25):
         """The costliest lines, each with its caller and its cores."""
@@ -58,27 +62,59 @@ class Accounts:
                 spent.update(lines)
         return [f"{ns / 1e9 / (end - begin):.3f} {line}" for line, ns in spent.most_common(most)]
 
-    def tail(self, begin, end, most=10):
-        """Answer times, and then the bursts that hold most of the slowest 2% of rounds."""
-        rows = np.array([row for _, rows in self.within("answer", -math.inf, math.inf) for row in rows])
-        rows = rows[(rows[:, 0] - rows[:, 1] >= begin) & (rows[:, 0] - rows[:, 1] < end)]
-        held, took, sealed, shard = rows.T
-        delivery = held - (sealed - self.zero)
-        usual, slow, *_ = levels = np.percentile(took, [50, 98, 99, 99.9])
-        yield f"{len(rows)} rounds; p50, p98, p99, p99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
+    def tail(self, begin, end, most=14):
+        """Answer times, and then why each burst among the slowest 1.5% of rounds was slow, in milliseconds.
+
+        `sent` is by how much its tasks were late. `results` is when it had as many as its final quorum, and
+        `news` how much longer it waited to know that, with a ? if seats were in doubt meanwhile.
+        """
+        held, took, shard, sent, results, news, doubt, delivery = self._rounds(begin, end).T
+        usual, slow, *_ = levels = np.percentile(took, [50, 98.5, 99, 99.9])
+        yield f"{len(took)} rounds; p50, p98.5, p99, p99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
+        spans = (held - took - begin) // SPAN_S
+        yield f"p50 by {SPAN_S} s: {_ms(*(np.median(took[spans == each]) for each in np.unique(spans)))}"
         entries = np.array([row for _, rows in self.within("entry", begin, end) for row in rows])
         began = (entries[:, 0] + self.zero - entries[:, 1]) % TICK_S
         yield f"entries begin {_ms(np.median(began))} after a tick, and take {_ms(np.median(entries[:, 1]))}"
         buckets = (held - took + usual) // BUCKET_S * BUCKET_S
-        times, counts = np.unique(buckets[took > slow], return_counts=True)
-        yield "due, shard:rounds/slowest/delivery/gap/commit/horizon/greeted < stalls"
-        for at in sorted(times[np.argsort(-counts)[:most]]):
-            parts = []
-            for each in np.unique(shard).astype(int):
-                if (picked := (took > slow) & (buckets == at) & (shard == each)).sum() > 2:
-                    figures = took[picked].max(), np.median(delivery[picked]), *self._entries(each, at)
-                    parts.append(f"{each}:{picked.sum()}/{_ms(*figures, between='/')}")
-            yield f"{at:.1f} {' '.join(parts)} < {', '.join(self._culprits(at))}"
+        bursts = Counter(zip(buckets[took > slow], shard[took > slow].astype(int), strict=True))
+        yield "due shard:rounds took sent results news delivery gap/commit/horizon/greeted"
+        for (at, each), count in sorted(bursts.most_common(most)):
+            picked = (took > slow) & (buckets == at) & (shard == each)
+            medians = (np.median(column[picked]) for column in (took, sent, results, news))
+            mark = "?" * int(np.median(doubt[picked] - results[picked]) > -2 * TICK_S)
+            rest = _ms(np.median(delivery[picked])), _ms(*self._entries(each, at), between="/")
+            yield f"{at:.1f} {each}:{count} {_ms(*medians)}{mark} {' '.join(rest)}"
+
+    def _rounds(self, begin, end):
+        sent, quorums, rows = {}, {}, []
+        for _, offers in self.within("offer", -math.inf, math.inf):
+            for _, shard, key, late, count in offers:
+                sent[shard, key] = max((count, late), sent.get((shard, key), (0, 0)))
+        for name, found in self.within("quorum", -math.inf, math.inf):
+            quorums |= {(int(name.rpartition("-")[2]), key): times for _, key, *times in found}
+        for _, answers in self.within("answer", -math.inf, math.inf):
+            for held, took, sealed, shard, key, elapsed in answers:
+                if begin <= held - took < end:
+                    results, doubt = quorums.get((shard, key), (elapsed, 0))
+                    _, late = sent.get((shard, key), (0, 0))
+                    delivery = held - (sealed - self.zero)
+                    rows.append((held, took, shard, late, results, elapsed - results, doubt, delivery))
+        return np.array(rows)
+
+    def costliest(self, role, begin, end, most=9):
+        """One line of a role's cores, and of its functions' shares in them."""
+        spent = Counter(
+            {key.split()[1].split(".")[-1]: row[0] for key, row in self._spent(begin, end)[role].items()}
+        )
+        named = (
+            f"{_brief(name)} {cores * 100 / spent.total():.0f}" for name, cores in spent.most_common(most)
+        )
+        return f"{begin:g} to {end:g} s, {role} {spent.total():.2f}: {', '.join(named)}"
+
+    def most_of_fleet(self, begin, end):
+        rows = [row for _, rows in self.within("fleet", begin, end) for _, row in rows]
+        return "most on a gateway: " + ", ".join(f"{key} {max(row[key] for row in rows)}" for key in rows[0])
 
     def fleet(self, begin, end):
         """A line for each gateway: the most of each figure that is not always 0, in each half second."""
@@ -92,16 +128,6 @@ class Accounts:
                 f"{key[:4]} {','.join(map(str, each))}" for key, each in most.items() if max(each) > 50
             )
             yield f"{name[:3]}{name[-1]} {' '.join(figures)}"
-
-    def _culprits(self, at, most=3):
-        """The longest calls and writes that ended around then."""
-        found = [
-            (took, f"{name[:3]}{name[-1]} {_brief(what if kind == 'disk' else what[0][0])} {_ms(took)}")
-            for kind in ("stall", "disk")
-            for name, rows in self.within(kind, at - 0.1, at + BUCKET_S + 0.2)
-            for _, took, *_, what in rows
-        ]
-        return [text for _, text in sorted(found, reverse=True)[:most]]
 
     def _entries(self, shard, at):
         found = self.within("entry", at - BUCKET_S, at + 2 * BUCKET_S)

@@ -85,7 +85,7 @@ class Storm:
         async for seal in job.seals():
             skipped += seal.record.skipped
             started = first + (seal.round + skipped - 1) * PERIOD_S
-            meter.note("answer", time.time() - started, seal.record.sealed_at, shard)
+            meter.note_answer(time.time() - started, seal.record, shard)
             if time.time() >= self.begin:
                 self.answers.append(time.time() - started)
                 self.statuses.update({seal.status: 1, "skipped": seal.record.skipped})

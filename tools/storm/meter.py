@@ -9,7 +9,9 @@ A process writes one JSON list a line: the kind of event, the Unix time, and the
     disk    a write of the log or a snapshot that took as long: its seconds, and its kind
     fleet   on a gateway, at each census: what `_describe_fleet` returns
     entry   on a leader: seconds to commit, and by how much its horizon and its greeted time were behind
-    answer  on a reader: seconds from the round's start, when it was sealed, and its shard
+    offer   on a gateway, for tasks sent after their start: the shard, the round's key, seconds late, and how many
+    quorum  on a leader: a round's key, the seconds until it had its final quorum's results, and until no doubt
+    answer  on a reader: seconds from the round's start, when it was sealed, its shard, its key, and its `elapsed`
 """
 
 import asyncio
@@ -20,7 +22,7 @@ import json
 import os
 import signal
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from time import monotonic, thread_time_ns
 
@@ -159,6 +161,41 @@ def install_in_node():
 
     process._run, Leader.applied, Host._perform = run_metered, note_entry, perform_timed
     Gateway.census = note_fleet
+    _follow_rounds()
+
+
+def _follow_rounds():
+    from tallyhouse.gateway.seating.dispatch import Dispatch
+    from tallyhouse.rounds.leading.open_rounds import OpenRounds
+    from tallyhouse.rounds.leading.tending import Tending
+
+    give, settle, follow, draft = Dispatch._give, OpenRounds._settle, Tending._follow, Tending._draft
+    counts, doubted_at = defaultdict(list), {}
+
+    def note_offer(self, round_, connections, now):
+        if (late := now - round_.zero - round_.terms.start) > 0:
+            note("offer", round_.shard, round_.key, late, len(connections))
+        give(self, round_, connections, now)
+
+    def count_fresh(self, open_round, *rest):
+        settle(self, open_round, *rest)
+        counts[open_round.round.key].append((open_round.seats.fresh.bit_count(), monotonic()))
+
+    def note_doubt(self, open_round, labels, *rest):
+        if 100 * labels.unknown.bit_count() > open_round.round.spec.fanout:
+            doubted_at[open_round.round.key] = monotonic()
+        follow(self, open_round, labels, *rest)
+
+    def note_quorum(self, open_round, labels, entry, *rest):
+        round_, now = open_round.round, monotonic()
+        quorum = round_.spec.quorum_count((labels.fresh | labels.owed).bit_count())
+        reached = next((at for fresh, at in counts.pop(round_.key, ()) if fresh >= quorum), now)
+        started = now - (entry.clock - round_.started)
+        note("quorum", round_.key, reached - started, doubted_at.pop(round_.key, started) - started)
+        draft(self, open_round, labels, entry, *rest)
+
+    Dispatch._give, OpenRounds._settle = note_offer, count_fresh
+    Tending._follow, Tending._draft = note_doubt, note_quorum
 
 
 def _describe_fleet(gateway, now):
@@ -172,7 +209,7 @@ def _describe_fleet(gateway, now):
         "congestion": gateway.relays.congested_since,
     }
     counts = {"relayed": relayed, "direct": len(gateway.roster.hellos) - relayed}
-    counts["unsure"] = int(gateway.roster.unsure.sum())
+    counts |= {"unsure": int(gateway.roster.unsure.sum()), "greeted": connections.greeted}
     return counts | {cause: round(max(0, now - since) * 1000) for cause, since in causes.items()}
 
 
@@ -181,14 +218,18 @@ def install_in_driver():
 
     hold, skipped = JobRun._hold, Counter()
 
-    def note_answer(self, reader, seal, now):
+    def hold_noted(self, reader, seal, now):
         if not reader and self._kind.every_s:
             skipped[self] += seal.record.skipped
             started = self._start_of(seal.round + skipped[self])
-            note("answer", now - started, seal.record.sealed_at, self.history.shard)
+            note_answer(now - started, seal.record, self.history.shard)
         hold(self, reader, seal, now)
 
-    JobRun._hold = note_answer
+    JobRun._hold = hold_noted
+
+
+def note_answer(took, record, shard):
+    note("answer", took, record.sealed_at, shard, record.job_id << 32 | record.round, record.elapsed)
 
 
 def _wrap(unit, owner, name):

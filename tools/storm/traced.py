@@ -55,6 +55,9 @@ def main(file, tls, relay, gateways, scale, audit, keep):
         accounts = Accounts(records)
     print(*(lines := list(accounts.cpu(0, duration_s))), sep="\n")
     print("cores:", *(line for line in lines if not line.startswith(" ")))
+    for event in plan.scenario.node_events():
+        span = event.at_s // 1, event.at_s // 1 + 1.5
+        print(accounts.costliest("gateway", *span), accounts.most_of_fleet(*span), sep="\n")
     print(*accounts.tail(0, duration_s), *accounts.stalls(0, duration_s), sep="\n")
 
 
