@@ -175,6 +175,9 @@ class Fleet:
         self.start_tasks(now)
         since = now + self.zero - self.wave_at.value
         is_audible = (since < self.dies) & ~(self.is_cut & (5 < since < 9))
+        if since >= 9 and self.is_cut.any():
+            self.reconnect(np.flatnonzero(self.is_cut & is_audible & self.welcomed).tolist())
+            self.is_cut[:] = False
         self.report(self.end_tasks(is_audible, since >= self.dies, now), now)
         for link in self.standbys:
             if link.index is None and now - link.reported > 0.9:
@@ -186,6 +189,19 @@ class Fleet:
                 self.welcomed[each] = self.done[each] = self.received[each] = 0
                 self.joined[each] = now + 0.001
                 self.links[index].send(frame(relay.LEAVE, b"\0", number + 1) + self.join(index, number + 1))
+
+    def reconnect(self, workers):
+        """Those that were cut off have given their connections up."""
+        frames = collections.defaultdict(list)
+        for each in workers:
+            index, at = divmod(each, self.size)
+            busy = int(self.received[each] - self.done[each])
+            self.done[each], self.received[each] = 0, busy
+            identity = welcome_of(self.welcomes[each]).identity
+            join = self.join(index, at + 1, identity=identity, busy=busy, held=0)
+            frames[index] += frame(relay.LEAVE, b"\0", at + 1), join
+        for index, theirs in frames.items():
+            self.links[index].send(b"".join(theirs[::2] + theirs[1::2]))
 
     def start_tasks(self, now):
         if not self.offered:
