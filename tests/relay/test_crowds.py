@@ -19,6 +19,7 @@ def joins(numbers):
 
 
 STATE = frame(wire.STATE, wire.STATE_HEAD.pack(0, 1, 0))
+STATE_OF_WORKERS = frame(wire.STATE, wire.STATE_HEAD.pack(0, 1, 0) + bytes(wire.WORKER_STATE.size), 1)
 
 
 @pytest.fixture
@@ -85,3 +86,52 @@ def test_a_worker_waits_longer_for_a_relay_that_is_serving_if_it_asks_to_be_told
     [(kind, _, payload)] = Splitter(1000).feed(core.connect(machine.now + RELAY_PATIENCE_S))
     machine._unread[number] = core.connect(machine.now + RELAY_PATIENCE_S) if asks else frame(kind, payload)
     assert machine.until(lambda: core.hangup) == pytest.approx(gave_up_by_s, abs=0.11)
+
+
+def test_a_worker_is_told_to_wait_though_its_relays_gateway_is_late():
+    """Gateways are late just when a crowd returns, and its handshakes would make them later."""
+    machine = Machine()
+    machine.ask(1, 4)
+    for node in machine.nodes.values():
+        node.stalled = True
+    machine.until(lambda: not machine.relay.workers.is_linked)
+    number = machine.join()
+    core = machine.workers[number]
+    machine._unread[number] = core.connect(machine.now + RELAY_PATIENCE_S)
+    machine.run(RELAY_PATIENCE_S + 0.1)
+    for node in machine.nodes.values():
+        node.stalled = False
+    machine.run(0.1)
+    assert core.welcome and not core.hangup
+
+
+def test_a_relay_that_switches_goes_ahead_of_the_crowd_on_one_that_was_here(node):
+    settled, first, second, _ = node.links
+    node.unread[settled] = joins([1]) + STATE_OF_WORKERS
+    assert members(node) == [1, 0, 0, 0]
+    node.unread[settled] = joins(range(2, 10)) + frame(wire.LEAVE, b"\0", 1) + frame(wire.LEAVE, b"\0", 2)
+    node.unread[first] = node.unread[second] = joins(range(1, 9)) + STATE_OF_WORKERS
+    came = node.now + 0.05
+    assert members(node) == [0, 8, 0, 0]
+    assert members(node) == [0, 8, 8, 0]
+    assert node.greeted <= came
+    assert members(node) == [7, 8, 8, 0]
+
+
+def test_results_pass_a_crowd_that_waits_on_their_relay(monkeypatch):
+    machine = Machine()
+    tasks = machine.ask(1, 4)
+    for name in "CROWD_JOINS", "STEP_JOINS", "JOINS_PER_S":
+        monkeypatch.setattr(intake, name, 0)
+    newcomer = machine.workers[machine.join()]
+    machine.run(0.05)
+    machine.finish(tasks)
+    assert sum(map(len, machine.active.rows)) == 4 and not newcomer.welcome
+
+
+def test_one_bad_hello_in_a_crowd_costs_the_others_nothing(node):
+    first, *_ = node.links
+    bad = Hello(protocol=PROTOCOL, token="", name="w", handlers=[("h", None)], identity=b"forged")
+    node.unread[first] = joins([1, 2]) + frame(wire.JOIN, wire.SERIAL.pack(3) + encode(bad), 3) + joins([4])
+    assert members(node) == [3, 0, 0, 0]
+    assert [hello.name for hello in node.gateway.roster.hellos.values()] == ["w1", "w2", "w4"]

@@ -24,7 +24,7 @@ class Port:
         self.opened, self.closed, self.clients, self.got = [], [], [], b""
         opened = lambda slot, now: self.opened.append(slot)  # noqa: E731
         listener = module.listen_tcp(("127.0.0.1", 0), shared=False)
-        self.sockets = module.Sockets(listener, lambda: server_tls, Numbers(16), opened, self.closed.append)
+        self.sockets = module.Sockets(listener, lambda: server_tls, Numbers(16), opened, self.closed.extend)
 
     def dial(self):
         return socket.create_connection(self.sockets._listener.getsockname(), timeout=20)

@@ -70,7 +70,7 @@ class Accounts:
         """
         held, took, shard, sent, results, news, doubt, delivery = self._rounds(begin, end).T
         usual, slow, *_ = levels = np.percentile(took, [50, 98.5, 99, 99.9])
-        yield f"{len(took)} rounds; p50, p98.5, p99, p99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
+        yield f"{len(took)} rounds; p50, 98.5, 99, 99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
         spans = (held - took - begin) // SPAN_S
         yield f"p50 by {SPAN_S} s: {_ms(*(np.median(took[spans == each]) for each in np.unique(spans)))}"
         entries = np.array([row for _, rows in self.within("entry", begin, end) for row in rows])

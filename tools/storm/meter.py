@@ -9,9 +9,9 @@ A process writes one JSON list a line: the kind of event, the Unix time, and the
     disk    a write of the log or a snapshot that took as long: its seconds, and its kind
     fleet   on a gateway, at each census: what `_describe_fleet` returns
     entry   on a leader: seconds to commit, and by how much its horizon and its greeted time were behind
-    offer   on a gateway, for tasks sent after their start: the shard, the round's key, seconds late, and how many
-    quorum  on a leader: a round's key, the seconds until it had its final quorum's results, and until no doubt
-    answer  on a reader: seconds from the round's start, when it was sealed, its shard, its key, and its `elapsed`
+    offer   on a gateway, for tasks sent after their start: the shard, the key, seconds late, and how many
+    quorum  on a leader: a round's key, and the seconds until it had its final quorum, and until no doubt
+    answer  on a reader: seconds from the round's start, when it was sealed, its shard, key and `elapsed`
 """
 
 import asyncio
@@ -53,8 +53,8 @@ WRAPPED = {
     "worker": {
         "gateway.server": "Server._send_census",
         "gateway.core": "Gateway._greet",
-        "gateway.presence.joins": "Joins.take",
-        "gateway.presence.connections": "Connections._close_link",
+        "gateway.presence.joins": "Joins.read Joins.take",
+        "gateway.presence.connections": "Connections.close_all",
         "gateway.seating.assignments": "SeatAssignments._adopt_gathered",
     },
     "report": {

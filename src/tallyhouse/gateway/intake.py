@@ -1,12 +1,12 @@
 """Reads workers' bytes. Whole frames are taken in bulk; only one that is cut short is handled alone.
 
 When a node is lost, its relays all bring their workers at once. Greeting them in one step would take so long
-that this gateway's own relays left it. So past a step's budget, a link with a crowd is **put off**, with all
-that follows on it, and such links take their turns in later steps.
+that this gateway's own relays left it. So past a step's budget, crowds take their turns in later steps.
+
+- A relay that has just switched here brings seats, so it goes first. Its other frames are **put off**.
+- Any other relay's crowd waits alone, and the results of that relay's other workers go on.
 """
 
-import math
-from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -21,7 +21,7 @@ from tallyhouse.gateway.notes import refuse_notes
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.presence.connections import Connections, Greeting
 from tallyhouse.gateway.presence.joins import Joins
-from tallyhouse.gateway.presence.relays import Note, Relays
+from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.room import Room
 from tallyhouse.gateway.session import ShardSession
@@ -37,10 +37,10 @@ from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD, NOTE, RETRYING
 
 SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
-STEP_JOINS = 800  # and leaves, through relays; passed by at most one link's
-JOINS_PER_S = 16_000  # since the last step, if that is more, so that long steps still get through a crowd
+STEP_JOINS = 1500  # through relays; passed by at most one link's
+JOINS_PER_S = 30_000  # since the last step, if that is more, so that long steps still get through a crowd
 LONGEST_STEP_S = 0.15
-CROWD_JOINS = 24  # at once on a link. Fewer are never put off, since its other workers' results would wait.
+CROWD_JOINS = 24  # at once on a link. Fewer never wait.
 
 _CROWDED = "the gateway holds too many results that await outcomes"
 _values = Decoder(tuple[bytes, list[bytes]]).decode
@@ -70,17 +70,15 @@ class Intake:
         # By shard, with their addresses and notes: rows of an epoch that it has yet to hear of.
         self._strays: dict[int, list[tuple[int, int, Batch]]] = {}
         self._turned_away: set[int] = set()  # connections, to be rejected once their rows are routed
-        self._put_off: dict[
-            int, tuple[float, bytearray]
-        ] = {}  # by link, in turn: since when, and whole frames
+        self._put_off: dict[int, bytearray] = {}  # by link, in turn: the whole frames behind its crowd
         self._joins_left, self._received = STEP_JOINS, 0.0
-        connections.on_link_closed = lambda link: self._put_off.pop(link, None)
+        connections.on_link_closed = self._forget_link
         self._everyone = np.ones(len(roster.worker), bool)
 
     @property
     def put_off_since(self) -> float:
         """When the first worker came that has yet to be greeted."""
-        return next((since for since, _ in self._put_off.values()), math.inf)
+        return self._joins.waiting_since
 
     def receive(self, reads: Spans, now: float) -> None:
         """Each connection may come at most once."""
@@ -100,7 +98,11 @@ class Intake:
             )
             whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
-        self.is_mid_frame |= bool(self._put_off)
+        if self._joins.waiting:
+            self._greet_within_budget(
+                [link for link in self._joins.waiting if link not in self._put_off], now
+            )
+        self.is_mid_frame |= bool(self._joins.waiting)
         while self._turned_away:
             self._connections.reject(self._turned_away.pop(), Overloaded(_CROWDED))
 
@@ -143,21 +145,31 @@ class Intake:
             reads = Spans(taken.rests, reads.data)
             if not taken.notes:
                 break
-            notes = self._within_budget(taken.notes, now)
-            if len(notes) < len(taken.notes):
+            self._joins.read(taken.notes, now)
+            switching = [
+                link
+                for link in self._joins.waiting
+                if not (link in self._put_off or self._relays.has_arrived(link))
+            ]
+            if others := self._greet_within_budget(switching, now):  # before the frames behind their JOINs
+                self._put_off |= {link: bytearray() for link in others}
                 reads = self._put_off_rests(reads, between_frames is self._everyone, crowded)
-            self._greet(self._joins.take(notes), now)  # before the frames that follow their JOINs
         return reads
 
-    def _within_budget(self, notes: list[Note], now: float) -> list[Note]:
-        """The others are put off."""
-        for link, joins in Counter(link for link, *_ in notes).items():
-            if joins < CROWD_JOINS or self._joins_left > 0:
-                self._joins_left -= joins
-            elif link in self._relays.hellos:
-                frames = bytearray(joined([note[1:] for note in notes if note[0] == link]))
-                self._put_off[link] = min(now, self._connections.opened_until), frames
-        return [note for note in notes if note[0] not in self._put_off] if self._put_off else notes
+    def _greet_within_budget(self, links: list[int], now: float) -> list[int]:
+        """The workers that wait on these links. Returns the links on which they still do."""
+        greetings: list[Greeting] = []
+        for link in links:
+            _, joins = self._joins.waiting[link]
+            if len(joins) < CROWD_JOINS or self._joins_left > 0:
+                self._joins_left -= len(joins)
+                greetings += self._joins.take(link)
+        self._greet(greetings, now)
+        return [link for link in links if link in self._joins.waiting]
+
+    def _forget_link(self, link: int) -> None:
+        self._put_off.pop(link, None)
+        self._joins.waiting.pop(link, None)
 
     def _put_off_rests(self, reads: Spans, are_whole: bool, crowded: bool) -> Spans:
         """Returns the other connections' bytes."""
@@ -166,7 +178,7 @@ class Intake:
             if connection not in self._put_off:
                 others.append((connection, data))
             elif are_whole:
-                self._put_off[connection][1].extend(data)
+                self._put_off[connection].extend(data)
             else:
                 self._split(connection, data, crowded)
         return Spans.of(others)
@@ -174,7 +186,8 @@ class Intake:
     def _take_turns(self, crowded: bool, now: float) -> None:
         while self._put_off and self._joins_left > 0:
             link = next(iter(self._put_off))
-            _, frames = self._put_off.pop(link)
+            frames = self._put_off.pop(link)
+            self._greet_within_budget([link], now)
             self._take_from_relays(Spans.of([(link, bytes(frames))]), self._everyone, crowded, now)
 
     def _route(
@@ -268,7 +281,7 @@ class Intake:
         try:
             frames = self._connections.split(connection, data)
             if connection in self._put_off:
-                self._put_off[connection][1].extend(joined(frames))
+                self._put_off[connection].extend(joined(frames))
                 return b""
             if connection in self._relays.hellos:
                 self.is_mid_frame = True

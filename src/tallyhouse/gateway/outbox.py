@@ -90,8 +90,8 @@ class Outbox:
         if len(connections):
             self.writes.append(Spans.of((connection, _HURRY) for connection in connections.tolist()))
 
-    def discard(self, connection: int) -> None:
-        self._filled[connection], self._hurried[connection] = 0, -np.inf
+    def discard(self, connections: Column) -> None:
+        self._filled[connections], self._hurried[connections] = 0, -np.inf
 
     def flush(self, rhythm: Rhythm, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""

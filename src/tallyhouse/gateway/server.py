@@ -45,7 +45,7 @@ class Server:
         connections = self.core.connections
         listener = listen_tcp(config.listen(WORKER_PORT), shared=True)
         self.sockets = Sockets(
-            listener, config.server_tls, self.core.numbers, connections.connect, connections.close
+            listener, config.server_tls, self.core.numbers, connections.connect, connections.close_all
         )
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from

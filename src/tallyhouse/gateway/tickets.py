@@ -5,6 +5,8 @@ import random
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.hmac import HMAC
 
 from tallyhouse.errors import Unauthorized
 from tallyhouse.model.seal import SERIAL_BITS
@@ -21,7 +23,8 @@ class Tickets:
         key = hmac.digest(secret, b"tickets", "sha256")
         self.encrypt = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update
         self.seeds = np.zeros(size, "V16")
-        self._signer, self._rng = hmac.new(secret, b"worker", "sha256"), rng
+        self._signer, self._rng = HMAC(secret, SHA256()), rng  # which is copied quicker than Python's
+        self._signer.update(b"worker")
         self._next = 0
 
     def new_identity(self) -> bytes:
@@ -44,4 +47,4 @@ class Tickets:
     def _sign(self, worker: bytes) -> bytes:
         signer = self._signer.copy()
         signer.update(worker)
-        return worker + signer.digest()[:16]
+        return worker + signer.finalize()[:16]

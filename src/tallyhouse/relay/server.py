@@ -79,7 +79,7 @@ class RelayServer:
         self._listener = listener
         workers = self.core.workers
         self._sockets = Sockets(
-            self._listener, tls or (lambda: None), workers.numbers, workers.connect, self._worker_closed
+            self._listener, tls or (lambda: None), workers.numbers, workers.connect, self._workers_closed
         )
         self._link_sockets: dict[Link, LinkSocket] = {}
         self._timer: asyncio.TimerHandle | asyncio.Handle | None = None
@@ -217,8 +217,9 @@ class RelayServer:
             self._loop.remove_reader(self._listener)
             self._sockets.stop_listening()
 
-    def _worker_closed(self, number: int) -> None:
-        self.core.workers.closed(number, monotonic())
+    def _workers_closed(self, numbers: list[int]) -> None:
+        for number in numbers:
+            self.core.workers.closed(number, monotonic())
 
 
 def listen_for_workers(where: str, has_tls: bool = False, take_over: bool = False) -> socket.socket:

@@ -68,7 +68,8 @@ class Workers:
         self.upward: list[bytes] = []  # frames for the active link; likewise
         self.bulky = Bulky()  # results that follow them, as the link has room
         self.shut = ""  # why no worker is let in
-        self.is_linked = False  # to a gateway that is on time. If not, new workers wait and probes fail.
+        self.is_linked = False  # to a gateway that is on time. If not, probes fail.
+        self._has_link = False  # on time or not
         self.stirred_at = (
             -math.inf
         )  # when a worker last connected, was greeted or was cut short; more will follow
@@ -202,7 +203,7 @@ class Workers:
 
     def relink(self, has_link: bool, now: float) -> None:
         """The active link has changed. Whatever was meant for the last one is in `_tasks` too."""
-        self.upward, self.bulky = [], Bulky()
+        self.upward, self.bulky, self._has_link = [], Bulky(), has_link
         self._welcomed[:] = self._greeted & has_link
         if has_link:
             self._join(list(self.hellos))
@@ -266,7 +267,7 @@ class Workers:
         self.hellos[number] = hello
         self._rows["given"][number] = self._received[number] = hello.busy
         self.counters["joined"] += 1
-        if count and self.is_linked:  # or a crowd would give up on a busy gateway, and dial the nodes
+        if count and self._has_link:  # or a crowd would give up on a busy gateway, and dial the nodes
             self.writes.append(Spans.of([(number, frame(wire.BEAT))]))
         self._join([number])
 

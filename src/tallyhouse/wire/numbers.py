@@ -20,5 +20,13 @@ class Numbers:
         self.top += 1
         return self.top - 1
 
+    def take_many(self, count: int) -> list[int]:
+        """None at all, if fewer are left."""
+        reused = min(count, len(self._free))
+        if self.top + count - reused > self.limit:
+            return []
+        first, self.top = self.top, self.top + count - reused
+        return [*(heapq.heappop(self._free) for _ in range(reused)), *range(first, self.top)]
+
     def give_back(self, number: int) -> None:
         heapq.heappush(self._free, number)

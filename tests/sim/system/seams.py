@@ -166,14 +166,16 @@ class Sockets:
         return math.inf  # each poll opens every connection that waits
 
     def poll(self, now):
-        reads = []
+        reads, lost = [], []
         for slot, socket in list(self._open.items()):
             if socket.unread:
                 reads.append((slot, socket.unread))
                 socket.unread = b""
             elif socket.end.closed:
                 self.close(slot)
-                self._closed(slot)
+                lost.append(slot)
+        if lost:
+            self._closed(lost)
         while self._waiting:
             slot = self._numbers.take()
             self._open[slot] = self._waiting.pop(0)

@@ -20,7 +20,7 @@ typedef struct {
     double transit, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
     uint64_t held, taken, told_taken;
     uint16_t connection, top;
-    uint8_t busy;
+    uint8_t busy, has_arrived;
 } Link;
 typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
 typedef struct { uint32_t serial; uint16_t link, number; } Route;
@@ -49,6 +49,7 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     /* An empty report has no news that could be old, and a thawed relay's first stamps are early. */
     link->promised = (header.count ? sent + link->transit : intake->now) + head.within;
     link->busy = head.busy != 0;
+    link->has_arrived |= header.count != 0;
     const WorkerState *states = (const WorkerState *)(payload + sizeof head);
     for (size_t number = 0; number < header.count; number++) {
         size_t connection = members->connections[number];

@@ -3,7 +3,8 @@
 import functools
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import chain
 
 import numpy as np
 from msgspec.msgpack import Decoder, encode
@@ -11,14 +12,15 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.presence.hellos import read_hellos
 from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
-from tallyhouse.gateway.presence.roster import Roster, check_hello, check_kind
+from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode, frame
+from tallyhouse.wire.frames import check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
@@ -33,7 +35,6 @@ PARTIAL_BYTES = 256 * limits.MIB  # of all connections' frames that are cut shor
 Greeting = tuple[int, int, bytes]  # a connection, and the type and payload of its first frame
 
 _CONNECTED_AGAIN = "this worker has connected again"
-_hello = Decoder(Hello)
 _link_hello = Decoder(LinkHello)
 
 
@@ -106,11 +107,13 @@ class Connections:
         for place in true_at(~self._relays.is_relayed[connections]).tolist():
             came[place] = self._came.get(connections.item(place), came[place])
             self._trust(connections.item(place))
-        for worker, _ in arrivals.values():
-            if (old := self._roster.connection_of.get(worker)) is not None:
-                self._roster.moving[old] = True
-                self.reject(old, Overloaded(_CONNECTED_AGAIN))
-        self.counters.update("reconnected" if hello.identity else "joined" for _, hello in arrivals.values())
+        here = self._roster.connection_of
+        if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
+            self._roster.moving[old] = True
+            self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
+        self.counters.update(
+            ["reconnected" if hello.identity else "joined" for _, hello in arrivals.values()]
+        )
         self._roster.join(arrivals, now)
         self._leases.grant(connections)
         self._tickets.seed(connections, self._roster.worker[connections])
@@ -120,30 +123,38 @@ class Connections:
         return connections
 
     def reject(self, connection: int, error: TallyhouseError) -> None:
-        if connection in self.streams:
-            reject = Reject(error=type(error).__name__, message=str(error))
-            self._outbox.writes.append(Spans.of([(connection, frame(REJECT, encode(reject)))]))
-            self.counters["rejected"] += 1
-            self.close(
-                connection, Cause.EXCUSED if isinstance(error, Overloaded | Unavailable) else Cause.OWN
-            )
-            self.drops.append(connection)
+        self.reject_all([connection], error)
 
-    def close(self, connection: int, cause: Cause = Cause.OWN, since: float = math.inf) -> None:
-        """`since` is when a worker's relay was lost, if it was."""
-        if connection not in self.streams:
-            return
-        self.streams.close(connection)
-        self._strangers.pop(connection, None)
-        waited_s = self.opened_until - self._came.pop(connection, math.inf)
-        self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
-        if connection in self._relays.hellos:
-            self._close_link(connection)
-        elif connection in self._roster.hellos:
-            self._close_worker(connection, cause, since)
-        self._identities.pop(connection, None)
-        if self._relays.is_relayed[connection]:
-            self._relays.detach(connection)
+    def reject_all(self, connections: Iterable[int], error: TallyhouseError) -> None:
+        if rejected := [connection for connection in connections if connection in self.streams]:
+            reject = frame(REJECT, encode(Reject(error=type(error).__name__, message=str(error))))
+            self._outbox.writes.append(Spans.of((connection, reject) for connection in rejected))
+            self.counters["rejected"] += len(rejected)
+            self.close_all(
+                rejected, Cause.EXCUSED if isinstance(error, Overloaded | Unavailable) else Cause.OWN
+            )
+            self.drops += rejected
+
+    def close(self, connection: int, cause: Cause = Cause.OWN) -> None:
+        self.close_all([connection], cause)
+
+    def close_all(
+        self, connections: Iterable[int], cause: Cause = Cause.OWN, since: float = math.inf
+    ) -> None:
+        """`since` is when these workers' relay was lost, if it was."""
+        closed = [connection for connection in dict.fromkeys(connections) if connection in self.streams]
+        for connection in closed:
+            self.streams.close(connection)
+            self._identities.pop(connection, None)
+            if self._strangers.pop(connection, None) is not None:
+                waited_s = self.opened_until - self._came.pop(connection)
+                self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
+        if workers := [connection for connection in closed if connection in self._roster.hellos]:
+            self._close_workers(np.array(workers), cause, since)
+        if self._relays.hellos:
+            self._relays.detach(np.array(closed, np.intp))
+            for link in [connection for connection in closed if connection in self._relays.hellos]:
+                self._close_link(link)
 
     def set_nodes(self, nodes: dict[str, str], former: dict[str, list[str]] | None = None) -> None:
         """Also drops workers and relays whose tokens are no longer good."""
@@ -159,9 +170,9 @@ class Connections:
                 self._authorize(token)
             except TallyhouseError as error:
                 refusals[token] = error
-        for connection, hello in hellos.items() if refusals else ():
-            if hello.token in refusals:
-                self.reject(connection, refusals[hello.token])
+        for theirs in self._roster.hellos, self._relays.hellos:
+            for token, refusal in refusals.items():
+                self.reject_all([number for number in theirs if hellos[number].token == token], refusal)
 
     def move(self, connection: int, nodes: list[str], now: float) -> None:
         """Send a worker to one of these nodes, or to any other if there are none."""
@@ -187,8 +198,9 @@ class Connections:
             del self._unwelcomed[-200:]
         silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
         late = [connection for connection, since in self._strangers.items() if now - since > HELLO_S]
-        for connection in (*late, *true_at(silent).tolist()[:200]):
-            self.reject(connection, Unavailable("nothing was heard for too long"))
+        self.reject_all(
+            [*late, *true_at(silent).tolist()[:200]], Unavailable("nothing was heard for too long")
+        )
         for connection in true_at(roster.unanswered[: roster.top] > 2 * UNANSWERED_ROWS).tolist():
             self.reject(connection, Overloaded("too many of this worker's results await outcomes"))
 
@@ -203,51 +215,54 @@ class Connections:
                 self.reject(connection, Unavailable(self.shut))
 
     def _admit(self, greetings: list[Greeting], now: float) -> dict[int, tuple[int, Hello]]:
-        """The id and hello of each worker that may join, by connection. A crowd shares tokens and kinds."""
-        arrivals: dict[int, tuple[int, Hello]] = {}  # by worker, until the end
-        authorize, last = functools.cache(self._authorize), None
-        zones: set[str] = set()
+        """The id and hello of each worker that may join, by connection. A relay's is dealt with here."""
+        payloads: dict[int, bytes] = {}
         for connection, kind, payload in greetings:
             if connection not in self.streams:
                 continue
             try:
-                if hello := self._read_greeting(connection, kind, payload, now):
-                    if last and (hello.token, hello.handlers, hello.tags) == last:
-                        hello.token, hello.handlers, hello.tags = last
-                    else:
-                        authorize(hello.token)
-                        check_kind(hello)
-                        last = hello.token, hello.handlers, hello.tags
-                    check_hello(hello, zones)
-                    if self.shut:
-                        raise Unavailable(self.shut)
-                    identity = hello.identity or self._tickets.new_identity()
-                    worker = self._tickets.worker_of(identity)
-                    if worker in arrivals:
-                        self.reject(arrivals[worker][0], Overloaded(_CONNECTED_AGAIN))
-                    self._identities[connection], arrivals[worker] = identity, (connection, hello)
+                if (
+                    connection in payloads
+                    or connection in self._identities
+                    or connection in self._relays.hellos
+                ):
+                    raise ProtocolError("a worker must wait for its welcome")
+                if kind == HELLO:
+                    payloads[connection] = payload
+                elif kind == LINK:
+                    self._greet_link(connection, payload, now)
+                else:
+                    raise ProtocolError(
+                        f"expected a worker's hello, not frame type {kind}; is this the right port?"
+                    )
             except TallyhouseError as error:
+                payloads.pop(connection, None)
                 self.reject(connection, error)
-        admitted = self._identities  # which has none that has been rejected since
-        return {number: (worker, hello) for worker, (number, hello) in arrivals.items() if number in admitted}
+        arrivals = self._identify(payloads, functools.cache(self._authorize))
+        latest = {worker: connection for connection, (worker, _) in arrivals.items()}
+        if len(latest) < len(arrivals):
+            self.reject_all(sorted(arrivals.keys() - latest.values()), Overloaded(_CONNECTED_AGAIN))
+            return {connection: arrivals[connection] for connection in latest.values()}
+        return arrivals
 
-    def _read_greeting(self, connection: int, kind: int, payload: bytes, now: float) -> Hello | None:
-        """A relay's is dealt with here."""
-        if connection in self._identities or connection in self._relays.hellos:
-            raise ProtocolError("a worker must wait for its welcome")
-        if kind == LINK:
-            self._greet_link(connection, payload, now)
-            return None
-        if kind != HELLO:
-            raise ProtocolError(f"expected a worker's hello, not frame type {kind}; is this the right port?")
+    def _identify(
+        self, payloads: dict[int, bytes], authorize: Callable[[str], object]
+    ) -> dict[int, tuple[int, Hello]]:
+        """If any of a crowd is refused, each is tried alone."""
         try:
-            hello = decode(_hello, payload)
-        except ProtocolError:
-            check_protocol(payload, PROTOCOL)  # which is the better reason, if it applies
-            raise
-        if hello.protocol != PROTOCOL:
-            check_protocol(payload, PROTOCOL)
-        return hello
+            hellos = read_hellos(list(payloads.values()), authorize)
+            if self.shut:
+                raise Unavailable(self.shut)
+            identities = [hello.identity or self._tickets.new_identity() for hello in hellos]
+            workers = list(map(self._tickets.worker_of, identities))
+        except TallyhouseError as error:
+            if len(payloads) <= 1:
+                self.reject_all(payloads, error)
+                return {}
+            alone = (self._identify({number: payload}, authorize) for number, payload in payloads.items())
+            return dict(chain.from_iterable(each.items() for each in alone))
+        self._identities.update(zip(payloads, identities, strict=True))
+        return dict(zip(payloads, zip(workers, hellos, strict=True), strict=True))
 
     def _trust(self, connection: int) -> None:
         self._strangers.pop(connection, None)
@@ -269,24 +284,23 @@ class Connections:
         self._moved_links.pop(connection, None)
         self.on_link_closed(connection)
         self._roster.moving[members] |= self._roster.live[members]  # most likely, the relay has changed link
-        for member in members.tolist():
-            self.close(member, Cause.EXCUSED, since)
+        self.close_all(members.tolist(), Cause.EXCUSED, since)
         self._relays.close(connection)
 
-    def _close_worker(self, connection: int, cause: Cause, since: float) -> None:
+    def _close_workers(self, connections: Column, cause: Cause, since: float) -> None:
         roster = self._roster
-        fate = "moved" if roster.moving[connection] else "drained" if roster.leaving[connection] else "lost"
-        self.counters[fate] += 1
-        if fate == "moved":
-            cause = Cause.EXCUSED
-        elif fate == "drained" and not (
-            roster.busy_slots(np.array([connection]))[0] or roster.unanswered[connection]
-        ):
-            cause = Cause.DEATH
-        self._leases.close(connection, cause, since)
-        self.inventories.close(connection)
-        roster.leave(connection)
-        self._outbox.discard(connection)
+        moved = roster.moving[connections]
+        drained = roster.leaving[connections] & ~moved
+        for fate, have_it in ("moved", moved), ("drained", drained), ("lost", ~(moved | drained)):
+            if count := int(np.count_nonzero(have_it)):
+                self.counters[fate] += count
+        are_done = drained & (roster.busy_slots(connections) == 0) & (roster.unanswered[connections] == 0)
+        for why, have_it in (Cause.EXCUSED, moved), (Cause.DEATH, are_done), (cause, ~(moved | are_done)):
+            if len(some := connections[have_it]):
+                self._leases.close(some, why, since)
+        self.inventories.close(connections)
+        roster.leave(connections)
+        self._outbox.discard(connections)
 
     def _welcome_link(self, connection: int) -> None:
         welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)

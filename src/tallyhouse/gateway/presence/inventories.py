@@ -53,10 +53,11 @@ class Inventories:
             np.subtract.at(self._rows_due, connections, 1)
             self._stirred[connections] = now
 
-    def close(self, connection: int) -> None:
-        if self._is_awaited[connection]:
-            self._is_awaited[connection] = False
-            self.cut_short += int(self._rows_due[connection] > 0)
+    def close(self, connections: Column) -> None:
+        self.cut_short += int(
+            np.count_nonzero(self._is_awaited[connections] & (self._rows_due[connections] > 0))
+        )
+        self._is_awaited[connections] = False
 
     def unanswered_since(self, after: float) -> float:
         """When the first came of the returners that were welcomed after that time, and have yet to answer."""

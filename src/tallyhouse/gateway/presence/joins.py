@@ -1,5 +1,7 @@
-"""Workers that join and leave through relays."""
+"""Workers that join and leave through relays. A leave takes effect at once, and a join waits to be taken."""
 
+import math
+from collections.abc import Iterable
 from itertools import groupby, repeat
 from operator import itemgetter
 
@@ -9,50 +11,71 @@ from tallyhouse import limits
 from tallyhouse.errors import ProtocolError, TallyhouseError
 from tallyhouse.gateway.presence.connections import Connections, Greeting
 from tallyhouse.gateway.presence.leases import Cause
-from tallyhouse.gateway.presence.relays import Note, Relays
+from tallyhouse.gateway.presence.relays import REUSED, Note, Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.worker import HELLO
 
 MOST = limits.RELAY_WORKERS
 
+_KINDS = wire.JOIN, wire.LEAVE
+_JOIN_BYTES = range(wire.SERIAL.size, wire.SERIAL.size + 2 * limits.HELLO_BYTES + 1)
+
 
 class Joins:
     def __init__(self, relays: Relays, roster: Roster, connections: Connections) -> None:
         self._relays, self._roster, self._connections = relays, roster, connections
+        # By link, the earliest first: since when, and each JOIN by its worker's number.
+        self.waiting: dict[int, tuple[float, dict[int, bytes]]] = {}
 
-    def take(self, notes: list[Note]) -> list[Greeting]:
-        """Links' frames, other than STATE and ROWS. Returns the workers that are to be greeted."""
-        greetings: list[Greeting] = []
-        for (link, kind), run in groupby(notes, itemgetter(0, 1)):
-            if link not in self._relays.hellos:
-                continue
-            _, _, numbers, payloads = map(list, zip(*run, strict=True))
-            try:
-                if kind == wire.PING:
-                    self._relays.pulse(link)
-                elif kind not in (wire.JOIN, wire.LEAVE) or not 0 < min(numbers) <= max(numbers) <= MOST:
-                    raise ProtocolError("a frame's type or worker is not one that a relay sends")
-                elif kind == wire.JOIN:
-                    greetings += self._join(link, numbers, payloads)
-                else:
-                    for number, payload in zip(numbers, payloads, strict=True):
-                        self._leave(link, number, may_return=payload != b"\0")
-            except TallyhouseError as error:
-                self._connections.reject(link, error)
-        return greetings
+    @property
+    def waiting_since(self) -> float:
+        return min((since for since, _ in self.waiting.values()), default=math.inf)
 
-    def _join(self, link: int, numbers: list[int], payloads: list[bytes]) -> list[Greeting]:
-        """A relay that switches here brings all of its workers at once."""
-        size, sizes = wire.SERIAL.size, list(map(len, payloads))
-        if not size <= min(sizes) <= max(sizes) <= size + 2 * limits.HELLO_BYTES:
-            raise ProtocolError("a JOIN must hold a serial and a worker's hello")
+    def read(self, notes: list[Note], now: float) -> None:
+        """Links' frames, other than STATE and ROWS."""
+        left: dict[int, bool] = {}  # whether each may return
+        for link, run in groupby(notes, itemgetter(0)):
+            if link in self._relays.hellos:
+                try:
+                    self._read(link, run, left, now)
+                except TallyhouseError as error:
+                    self._connections.reject(link, error)
+        for may_return, cause in ((True, Cause.EXCUSED), (False, Cause.DEATH)) if left else ():
+            if members := [member for member in left if left[member] == may_return]:
+                self._roster.moving[members] = may_return
+                self._connections.close_all(members, cause)
+
+    def take(self, link: int) -> list[Greeting]:
+        """The workers that wait on a link, to be greeted."""
+        _, joins = self.waiting.pop(link)
+        size, payloads = wire.SERIAL.size, joins.values()
         serials = np.frombuffer(b"".join([payload[:size] for payload in payloads]), "<u4")
-        members = self._relays.attach(link, numbers, serials)
+        try:
+            members = self._relays.attach(link, list(joins), serials)
+        except TallyhouseError as error:
+            self._connections.reject(link, error)
+            return []
         self._connections.streams.open_carried(members)
         return list(zip(members, repeat(HELLO), [payload[size:] for payload in payloads]))
 
-    def _leave(self, link: int, number: int, may_return: bool) -> None:
-        if member := self._relays.member(link, number):
-            self._roster.moving[member] = may_return
-            self._connections.close(member, Cause.EXCUSED if may_return else Cause.DEATH)
+    def _read(self, link: int, notes: Iterable[Note], left: dict[int, bool], now: float) -> None:
+        # The workers that a relay brings have been waiting for as long as its link may have.
+        since = now if self._relays.has_arrived(link) else min(now, self._connections.opened_until)
+        _, joins = self.waiting.setdefault(link, (since, {}))
+        for _, kind, number, payload in notes:
+            if kind == wire.PING:
+                self._relays.pulse(link)
+            elif kind not in _KINDS or not 0 < number <= MOST:
+                raise ProtocolError("a frame's type or worker is not one that a relay sends")
+            elif kind == wire.LEAVE:
+                if not joins.pop(number, None) and (member := self._relays.member(link, number)):
+                    left.setdefault(member, payload != b"\0")
+            elif len(payload) not in _JOIN_BYTES:
+                raise ProtocolError("a JOIN must hold a serial and a worker's hello")
+            elif number in joins:
+                raise ProtocolError(REUSED)
+            else:
+                joins[number] = payload
+        if not joins:
+            del self.waiting[link]

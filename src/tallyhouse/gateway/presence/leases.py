@@ -15,11 +15,12 @@ wait. A worker that comes back takes out a new lease, and says which seats it st
 
 import math
 from collections import Counter, deque
-from dataclasses import dataclass
-from enum import Enum, auto
+from enum import IntEnum, auto
+from itertools import repeat
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from msgspec import Struct
 
 from tallyhouse.gateway.presence.roster import Kind, Roster
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
@@ -32,7 +33,7 @@ KEPT_S = LONGEST_GRACE_S + GATEWAY_SILENT_S  # of a closing. A leader that has n
 Leased = TypeVar("Leased", int, Column)
 
 
-class Cause(Enum):
+class Cause(IntEnum):
     DEATH = auto()  # the worker's process has ended
     SILENCE = auto()  # it had already been judged silent
     OWN = auto()  # its own connection closed, and it may be dead or reconnecting
@@ -42,8 +43,7 @@ class Cause(Enum):
 GRACED = Cause.OWN, Cause.EXCUSED
 
 
-@dataclass(slots=True)
-class Closing:
+class Closing(Struct, gc=False):
     cause: Cause
     since: float
     acknowledged: int  # see `Roster.acknowledged`
@@ -51,7 +51,7 @@ class Closing:
     is_draining: bool = False
 
 
-class Mover(NamedTuple):
+class Mover(Struct, gc=False):
     """What the live count needs of a worker that has gone."""
 
     worker: int
@@ -59,7 +59,7 @@ class Mover(NamedTuple):
     due: float  # at another gateway, if it lives
 
 
-class _Absentee(NamedTuple):
+class _Absentee(Struct, gc=False):
     until: float
     kind: Kind
     mover: Mover
@@ -110,24 +110,33 @@ class Leases:
         self._serial += 1
         self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
 
-    def close(self, connection: int, cause: Cause, since: float = math.inf) -> None:
-        """Call it while the worker is still on the roster. `since` is when its relay was lost, if it was."""
-        roster, lease = self._roster, self.of_connection.item(connection)
-        heard = roster.detector.heard.item(connection)
-        is_silent = not (roster.live[connection] or roster.unsure[connection])
-        is_own, is_draining = cause is Cause.OWN, roster.leaving[connection] and not roster.moving[connection]
-        if cause is not Cause.DEATH and is_silent and heard < self._reviewed - BEAT_S:
-            cause = Cause.SILENCE
-        since = min(since, self.missed_since.item(connection))
-        self.closings[lease] = Closing(
-            cause, since, roster.acknowledged(connection), is_own, bool(is_draining)
+    def close(self, connections: Column, cause: Cause, since: float = math.inf) -> None:
+        """Call it while they are still on the roster. `since` is when their relay was lost, if it was."""
+        roster, leases = self._roster, self.of_connection[connections].tolist()
+        heard = roster.detector.heard[connections]
+        is_silent = ~(roster.live[connections] | roster.unsure[connections]) & (
+            heard < self._reviewed - BEAT_S
         )
+        causes = cause, cause if cause is Cause.DEATH else Cause.SILENCE
+        closings = map(
+            Closing,
+            [causes[silent] for silent in is_silent.tolist()],
+            np.minimum(since, self.missed_since[connections]).tolist(),
+            roster.acknowledged(connections).tolist(),
+            repeat(cause is Cause.OWN),
+            (roster.leaving[connections] & ~roster.moving[connections]).tolist(),
+        )
+        self.closings.update(zip(leases, closings, strict=True))
         # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
-        earliest = heard - roster.heard_within.item(connection) if roster.ready[connection] else -math.inf
-        mover = Mover(roster.worker.item(connection), earliest, heard + RECONNECT_S)
-        self._just_closed.append((lease, roster.kinds[connection], mover))
-        self.of_connection[connection], self.missed_since[connection] = NO_LEASE, math.inf
-        self.is_behind[connection] = False
+        earliest = np.where(roster.ready[connections], heard - roster.heard_within[connections], -math.inf)
+        workers, kinds = (
+            roster.worker[connections].tolist(),
+            map(roster.kinds.__getitem__, connections.tolist()),
+        )
+        movers = map(Mover, workers, earliest.tolist(), (heard + RECONNECT_S).tolist())
+        self._just_closed += zip(leases, kinds, movers, strict=True)
+        self.of_connection[connections], self.missed_since[connections] = NO_LEASE, math.inf
+        self.is_behind[connections] = False
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""

@@ -43,6 +43,7 @@ STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overwo
 LATE_SHARE = 0.1  # of the links that lag. Among hundreds of relays, one is always late for its own reasons.
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
+REUSED = "a relay must send LEAVE before it uses a number again"
 
 LINK = np.dtype(
     [
@@ -60,6 +61,7 @@ LINK = np.dtype(
         ("connection", "u2"),  # its socket's; 0 if the row is unused
         ("top", "u2"),  # none of its workers has a number from here up
         ("busy", "?"),  # its workers have tasks or results in hand
+        ("has_arrived", "?"),  # it has sent a STATE of its workers, and so all that they brought
     ],
     align=True,
 )
@@ -144,7 +146,11 @@ class Relays:
 
     def member(self, connection: int, number: int) -> int:
         """The connection of the worker that a link knows by this number, or 0."""
-        return int(self._members[self._link_at[connection], number])
+        return int(self._members.item(self._link_at.item(connection), number))
+
+    def has_arrived(self, connection: int) -> bool:
+        """If so, a worker that joins through this link sends nothing more until it is welcomed."""
+        return bool(self._links["has_arrived"][self._link_at[connection]])
 
     def lost_since(self, connection: int) -> float:
         """When a link that has closed began to be missed."""
@@ -158,11 +164,8 @@ class Relays:
         """Connection numbers for workers that join through a link, which must have none by those numbers."""
         link, tops = self._link_at[connection], self._links["top"]
         if len(set(numbers)) < len(numbers) or self._members[link].take(numbers).any():
-            raise ProtocolError("a relay must send LEAVE before it uses a number again")
-        members = [self._numbers.take() for _ in numbers]
-        if not all(members):
-            for member in filter(None, members):
-                self._numbers.give_back(member)
+            raise ProtocolError(REUSED)
+        if not (members := self._numbers.take_many(len(numbers))):
             raise Overloaded("this gateway has as many workers as it can take")
         places, routes = np.array(members), np.empty(len(members), ROUTE)
         routes["serial"], routes["link"], routes["number"] = serials, link, numbers
@@ -171,10 +174,13 @@ class Relays:
         tops[link] = max(tops[link], max(numbers) + 1)
         return members
 
-    def detach(self, member: int) -> None:
-        _, link, number = self._routes[member].item()
-        self._members[link, number] = self._flags[member] = 0
-        self._gone.append(member)
+    def detach(self, connections: Column) -> None:
+        """Those of them that are relayed workers'."""
+        members = connections[self.is_relayed[connections]]
+        self._members[self._routes["link"][members], self._routes["number"][members]] = self._flags[
+            members
+        ] = 0
+        self._gone += members.tolist()
 
     def tell(self, connection: int, data: bytes) -> None:
         """Frames for the relay itself."""
@@ -281,10 +287,11 @@ class Relays:
         if not self.hellos and not self._gone_links:
             return writes
         tables = [_relays.divert(each.table, each.data, self._routes, self._outboxes) for each in writes]
-        while self._gone:
-            member = self._gone.pop()
-            self._routes[member] = self.is_relayed[member] = 0
-            self._numbers.give_back(member)
+        if self._gone:
+            gone, self._gone = self._gone, []
+            self._routes[gone] = self.is_relayed[gone] = 0
+            for member in gone:
+                self._numbers.give_back(member)
         while self._gone_links:
             link = self._gone_links.pop()
             self._outboxes[link].clear()

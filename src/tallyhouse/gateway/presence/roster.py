@@ -3,29 +3,25 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import groupby
-from operator import attrgetter
+from itertools import groupby, islice
 from typing import NamedTuple
 
 import numpy as np
 
-from tallyhouse import limits
 from tallyhouse.config.tokens import team_of
-from tallyhouse.errors import Invalid
+from tallyhouse.gateway.presence.hellos import kind_of
 from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.gateway.seating.claims import Claims
 from tallyhouse.liveness.detector import CAP_S, Detector
-from tallyhouse.model.job import ANY_VERSION, Need, check_name
+from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import sees_worker
 from tallyhouse.wire.census import BENCHED, LiveWorkers, TeamCensus
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
+from tallyhouse.wire.worker import Hello
 
 ZONES = 200
 RELAY_LOOK_S = 0.1  # that a frame may wait for a relay to read it
-_NAMED = "a tag, handler, version or zone"
 _GOLDEN = (math.sqrt(5) - 1) / 2
-_kind_of = attrgetter("handlers", "tags", "token")
 
 
 class Kind(NamedTuple):
@@ -93,9 +89,10 @@ class Roster:
         self.connection_of.update(zip(workers, arrivals, strict=True))
         self.worker[connections] = workers
         by_kind: dict[Kind, list[int]] = defaultdict(list)
-        for _, run in groupby(arrivals, lambda each: _kind_of(self.hellos[each])):
-            members = list(run)
-            by_kind[Kind.of(self.hellos[members[0]])] += members
+        numbers = iter(arrivals)
+        for _, run in groupby(hellos, kind_of):
+            alike = list(run)
+            by_kind[Kind.of(alike[0])] += islice(numbers, len(alike))
         self._place_in_zones(arrivals)
         slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
         all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
@@ -112,32 +109,32 @@ class Roster:
         self.straggling_until[connections] = self.held_for[connections] = 0
         for kind, members in by_kind.items():
             self.kinds.update(dict.fromkeys(members, kind))
-            self._last_pool += 1
-            self._pool[members] = self._pools.setdefault(kind, self._last_pool)
+            self._last_pool, places = self._last_pool + 1, np.array(members)
+            self._pool[places] = self._pools.setdefault(kind, self._last_pool)
             for handler, version in kind.handlers:
                 self.versions[kind.team, handler][version] += len(members)
             for need, matches in self._matches.items():
-                matches[members] = meets(kind, need)
+                matches[places] = meets(kind, need)
 
-    def leave(self, connection: int) -> None:
-        del self.hellos[connection]
-        kind = self.kinds.pop(connection)
-        for handler, version in kind.handlers:
-            counts = self.versions[kind.team, handler]
-            counts[version] -= 1
-            if not counts[version]:
-                del counts[version]
-            if not counts:
-                del self.versions[kind.team, handler]
-        del self.connection_of[int(self.worker[connection])]
-        self.benching.leave(connection)
+    def leave(self, connections: Column) -> None:
+        numbers = connections.tolist()
+        for number, worker in zip(numbers, self.worker[connections].tolist(), strict=True):
+            del self.hellos[number], self.connection_of[worker]
+        for kind, run in groupby(map(self.kinds.pop, numbers)):
+            workers = len(list(run))
+            for handler, version in kind.handlers:
+                self.versions[kind.team, handler] -= Counter({version: workers})
+                if not self.versions[kind.team, handler]:
+                    del self.versions[kind.team, handler]
+        self.benching.leave(connections)
         for column in self.worker, self.ready, self.live, self.unsure, self.unanswered:
-            column[connection] = 0
+            column[connections] = 0
 
-    def acknowledged(self, connection: int) -> int:
-        """Tasks are numbered as `given` counts them. The worker has said that it has those up to this one."""
-        given = int(self.given[connection])
-        return given - ((given - int(self.received[connection])) & 0xFFFF)
+    def acknowledged(self, connections: Column) -> Column:
+        """Tasks are numbered as `given` counts them. Each worker has said that it has those up to this."""
+        given = self.given[connections]
+        last: Column = given - ((given - self.received[connections]) & 0xFFFF)
+        return last
 
     def busy_slots(self, connections: Column | slice) -> Column:
         busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")
@@ -251,9 +248,10 @@ class Roster:
         by_zone: dict[str, list[int]] = defaultdict(list)
         for connection in connections:
             by_zone[self.hellos[connection].zone].append(connection)
-        for members in by_zone.values():
+        columns = {name: np.array(members) for name, members in by_zone.items()}
+        for members in columns.values():
             self.zone[members] = 0
-        for name, members in by_zone.items():
+        for name, members in columns.items():
             zone = self.zone[members] = self._zone_number(name)
             places = (self._zone_places[zone] + _GOLDEN * np.arange(1, len(members) + 1)) % 1
             self._place[members], self._zone_places[zone] = places, float(places[-1])
@@ -278,23 +276,3 @@ def meets(worker: Kind, need: Need) -> bool:
     return (
         has_handler and sees_worker(need.team, worker.team) and all(tag in worker.tags for tag in need.tags)
     )
-
-
-def check_hello(hello: Hello, zones: set[str]) -> None:
-    """All but its kind. `zones` are those that have passed, and gain this worker's."""
-    check_name("the worker's name", hello.name)
-    if not (1 <= hello.slots <= limits.SLOTS and 0 <= hello.busy <= limits.SLOTS):
-        raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
-    if not 0 <= (hello.held or 0) <= 2 * UNANSWERED_ROWS:
-        raise Invalid(f"held must be from 0 to {2 * UNANSWERED_ROWS:,}")
-    if hello.zone and hello.zone not in zones:
-        check_name(_NAMED, hello.zone)
-        zones.add(hello.zone)
-
-
-def check_kind(hello: Hello) -> None:
-    limits.check_size("tags", len(hello.tags), limits.TAGS, "tags")
-    limits.check_size("handlers", len(hello.handlers), limits.TAGS, "handlers")
-    for text in (*hello.tags, *(part for pair in hello.handlers for part in pair)):
-        if text is not None:
-            check_name(_NAMED, text)

@@ -208,10 +208,10 @@ class Benching:
             if redeemed := {connection for connection, job in results if job in alike}:
                 self._clear(card, np.array(sorted(redeemed)))
 
-    def leave(self, connection: int) -> None:
-        if self.watched[connection]:
+    def leave(self, connections: Column) -> None:
+        if len(watched := connections[self.watched[connections] != 0]):
             for card in self._cards.values():
-                self._clear(card, np.array([connection]))
+                self._clear(card, watched)
 
     def tidy(self, now: float) -> None:
         self._struck = {key: each for key, each in self._struck.items() if each[0] > now - STRUCK_S}

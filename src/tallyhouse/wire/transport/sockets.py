@@ -96,7 +96,7 @@ class Sockets:
         tls: Callable[[], ssl.SSLContext | None],
         numbers: Numbers,
         opened: Callable[[int, float], None],
-        closed: Callable[[int], None],
+        closed: Callable[[list[int]], None],
     ) -> None:
         self.unwelcomed = 0  # connections that waited so long for TLS that they were given up, by either end
         self.is_stalling = False  # the owner sets it. Otherwise a slow handshake is the other end's doing.
@@ -152,14 +152,12 @@ class Sockets:
         """One read from every connection that has something."""
         most = len(self._open) + len(self._shaking) + 1
         table, data, ready = _bulk.read_ready(self._epoll.fileno(), most, self._modes)
-        reads, others = Spans(table, data), []
+        reads, unread = Spans(table, data), memoryview(ready).cast("i")
         if self._encryption and table:
             reads = self._convert(self._encryption.decrypt, reads)
-        for connection in memoryview(ready).cast("i"):
-            if connection in self._open:
-                self._lose(connection)
-            else:
-                others.append(connection)
+        others = [connection for connection in unread if connection not in self._open]
+        if len(others) < len(unread):
+            self._lose(*(connection for connection in unread if connection in self._open))
         self._write_budget = WRITE_BUDGET_BYTES
         for connection in list(self._backlogs):
             self._drain(connection)
@@ -210,9 +208,10 @@ class Sockets:
         if bell.poll(0) and self._watcher:
             self._watcher()
 
-    def _lose(self, connection: int) -> None:
-        self.close(connection)
-        self._closed(connection)
+    def _lose(self, *connections: int) -> None:
+        for connection in connections:
+            self.close(connection)
+        self._closed(list(connections))
 
     def _for_the_wire(self, writes: Spans) -> Spans:
         return self._convert(self._encryption.encrypt, writes) if self._encryption else writes
