@@ -110,7 +110,9 @@ class Accounts:
         named = (
             f"{_brief(name)} {cores * 100 / spent.total():.0f}" for name, cores in spent.most_common(most)
         )
-        return f"{begin:g} to {end:g} s, {role} {spent.total():.2f}: {', '.join(named)}"
+        described = self._spent(begin, end)[role]["evidence Assignment.describe"][1]
+        head = f"{begin:g} to {end:g} s, {role} {spent.total():.2f}, {described:.0f} described/s"
+        return f"{head}: {', '.join(named)}"
 
     def most_of_fleet(self, begin, end):
         rows = [row for _, rows in self.within("fleet", begin, end) for _, row in rows]

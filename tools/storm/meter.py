@@ -20,6 +20,7 @@ import functools
 import importlib
 import json
 import os
+import resource
 import signal
 import time
 from collections import Counter, defaultdict
@@ -94,6 +95,7 @@ _spent = {}  # by "unit function": nanoseconds, and calls
 _inner = [0]  # the nanoseconds of the wrapped calls under the one that is running
 _costly = Counter()  # nanoseconds by function, within the outermost call
 _depth = [0]
+_faults = [0]  # of pages, by the last census
 _lines, _sampled = Counter(), [0]  # and the thread's time at the last sample
 
 
@@ -206,10 +208,13 @@ def _describe_fleet(gateway, now):
         "stranger": connections._stranger_since(now - 2),
         "handshake": gateway.queued_since,
         "turn": gateway._intake.put_off_since,
+        "adoption": min((each.assignments.joining_since for each in gateway.sessions.values()), default=now),
         "congestion": gateway.relays.congested_since,
     }
     counts = {"relayed": relayed, "direct": len(gateway.roster.hellos) - relayed}
-    counts |= {"unsure": int(gateway.roster.unsure.sum()), "greeted": connections.greeted}
+    counts["faults"] = resource.getrusage(resource.RUSAGE_SELF).ru_minflt - _faults[0]
+    _faults[0] += counts["faults"]
+    counts |= {"unsure": int(gateway.roster.unsure.sum())}
     return counts | {cause: round(max(0, now - since) * 1000) for cause, since in causes.items()}
 
 
