@@ -3,6 +3,7 @@ import hashlib
 import numpy as np
 
 from tallyhouse.model.seal import SERIAL_BITS, name_mark
+from tallyhouse.rounds.leading.closing import name_marks
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.replicated.names import GENERATION_S, Names
 
@@ -39,3 +40,26 @@ def test_a_name_that_was_never_logged_or_is_forgotten_is_not_hashed():
     for turn in 1, 2:
         told.age(turn * (GENERATION_S + 1), float("inf"))
     assert hashed(marks, workers, {}, told) is None
+
+
+def test_a_replica_that_has_followed_the_log_makes_no_mark_for_its_first_seal(monkeypatch):
+    marks, told, workers = NameMarks(), Names(), list(FLEET)
+    told.tell(FLEET, 0.0)
+    for just_logged in [FLEET, *[()] * (len(FLEET) // name_marks.PIECE_MARKS)]:
+        marks.prepare(just_logged, told)
+    told.age(GENERATION_S + 1, float("inf"))
+    monkeypatch.delattr(name_marks, "name_mark")
+    assert hashed(marks, workers, {}, told) == expected(workers)
+
+
+def test_logging_only_the_news_leaves_the_same_names():
+    whole, brief, rng, left_out = Names(), Names(), np.random.default_rng(2), 0
+    for clock in range(0, 5000, 20):
+        names = {int(worker): f"w{rng.integers(20) > 0}" for worker in rng.choice(30, 3)}
+        news = brief.news(names, clock)
+        left_out += len(names) - len(news)
+        assert brief.tell(news, clock) == whole.tell(names, clock)
+        for each in whole, brief:
+            each.age(clock, float("inf"))
+        assert brief == whole
+    assert left_out > 100

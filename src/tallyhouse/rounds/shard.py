@@ -12,6 +12,7 @@ from msgspec.msgpack import encode
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
+from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
@@ -71,6 +72,7 @@ class Shard:
         snapshot.check_format(decoded.format)
         self.clock.at_least(decoded.clock, now)
         answers = self.machine.apply(decoded)
+        self._surroundings.marks.prepare(decoded.names, self.machine.names)
         self.seals += decoded.seals
         if self.leader:
             self.leader.applied(decoded, answers, self.clock.read(now))
@@ -96,6 +98,8 @@ class Shard:
     def restore(self, data: bytes, now: float) -> None:
         old, self.machine = self.machine, snapshot.restore(data)
         old.close()
+        names, self._surroundings.marks = self.machine.names, NameMarks()
+        self._surroundings.marks.prepare([*names.older, *names.newer], names)
         self.clock.at_least(self.machine.clock, now)
 
     def disown(self, epoch: int, next_epoch: int) -> None:
@@ -127,6 +131,8 @@ class Shard:
             return None
         if self.leader and self.leader.term != self.machine.cuts[-1].term:
             entry.term = self.leader.term
+        if entry.names:
+            entry.names = self.machine.names.news(entry.names, entry.clock)
         entry.numbering = self.machine.numbering
         data = encode(entry)
         if not (entry.notes or entry.trails) and all(type(each) is CheckedSubmit for each in entry.commands):

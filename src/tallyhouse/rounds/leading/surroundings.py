@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tallyhouse.rounds.leading.closing.allowance import Stopwatch
+from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.presence.gateways import Name
 
 
@@ -27,3 +28,4 @@ class Surroundings:
     start_rate: float = math.inf
     pressure: float = 0.0
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
+    marks: NameMarks = field(default_factory=NameMarks)

@@ -23,9 +23,18 @@ class Names(Struct, array_like=True):
         found = self.newer.get(worker) or self.older.get(worker)
         return found[0] if found else ""
 
+    def news(self, names: dict[int, str], clock: float) -> dict[int, str]:
+        """Those that `tell` would do anything with. Gateways tell a new leader every name again."""
+        needed, newer = self._needed_until(clock), self.newer
+        return {
+            worker: name
+            for worker, name in names.items()
+            if not (held := newer.get(worker)) or held[1] < needed or held[0] != name
+        }
+
     def tell(self, names: dict[int, str], clock: float) -> list[tuple[int, str, float]]:
         """Returns the names to store, and until when."""
-        needed = clock + self.keep + GENERATION_S
+        needed = self._needed_until(clock)
         store = []
         for worker, name in names.items():
             until = self.get(worker)[1]
@@ -48,3 +57,6 @@ class Names(Struct, array_like=True):
     def age(self, clock: float, oldest_open_start: float) -> None:
         if min(clock, oldest_open_start) > self.turned + GENERATION_S:
             self.older, self.newer, self.turned = self.newer, {}, clock
+
+    def _needed_until(self, clock: float) -> float:
+        return clock + self.keep + GENERATION_S

@@ -1,22 +1,23 @@
 """Each worker's mark, made once from its name, so that a large seal need not look at any name again.
 
-The marks are in a hash table of arrays, in which all of a round's contributors are looked up at once.
+Every replica makes them as names are logged, so that a new leader's first seals find them ready.
 """
 
 import hashlib
+from array import array
 from collections.abc import Generator, Iterable
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.model.seal import LISTED_NAMES, name_lines, name_mark
+from tallyhouse.rounds.leading.closing import _marks
 from tallyhouse.rounds.replicated.names import Names
 
 PIECE_MARKS = 512
-_LEAST_BITS = 10
-_SPREAD = np.uint64(0x9E3779B97F4A7C15)  # Fibonacci hashing, which keeps serial numbers apart
-
-Words = NDArray[np.uint64]
+MARK_BYTES = 8
+ROOM_BYTES = 32  # in the table for each worker, at least, which leaves half of it free
 
 
 def listed_hash(workers: Iterable[int], just_told: dict[int, str], told: Names) -> bytes | None:
@@ -29,56 +30,47 @@ class NameMarks:
     """It holds only names that the shard has logged, and none for longer than the shard does."""
 
     def __init__(self) -> None:
-        self._turned = 0.0
-        self._clear(_LEAST_BITS)
+        self._table, self._count, self._turned = bytearray(), 0, 0.0
+        self._unmarked: dict[int, None] = {}
+
+    def prepare(self, workers: Iterable[int], told: Names) -> None:
+        """Call it for each entry, with the workers whose names it has logged. It marks a few at a time."""
+        self._unmarked |= dict.fromkeys(workers)
+        if self._unmarked:
+            some = [self._unmarked.popitem()[0] for _ in range(min(PIECE_MARKS, len(self._unmarked)))]
+            self._keep({each: name_mark(each, name) for each in some if (name := told.known(each))}, told)
 
     def hashing(
-        self, workers: Words, just_told: dict[int, str], told: Names
+        self, workers: NDArray[np.uint64], just_told: dict[int, str], told: Names
     ) -> Generator[bytes, None, bytes | None]:
         """A seal's `names_hash`. None if a name is unknown, since a reader might be given it later."""
         if len(workers) <= LISTED_NAMES:
             return listed_hash(workers.tolist(), just_told, told)
-        if told.turned != self._turned:
-            self._turned = told.turned
-            self._clear(_LEAST_BITS)
-        marks = self._marks[self._places(workers)]
-        new = np.flatnonzero(marks == 0)
-        for start in range(0, len(new), PIECE_MARKS):
+        self._make_room(0, told)
+        marks, missing = _marks.look_up(self._table, workers.tobytes())
+        for start in range(0, len(missing), PIECE_MARKS):
             if start:
                 yield b""
-            piece = new[start : start + PIECE_MARKS]
-            ids = workers[piece].tolist()
-            logged = list(map(told.known, ids))
-            names = [just_told.get(each) or name for each, name in zip(ids, logged, strict=True)]
-            if not all(names):
-                return None
-            marks[piece] = np.frombuffer(b"".join(map(name_mark, ids, names)), "<u8")
-            lasting = piece[list(map(all, zip(ids, logged, strict=True)))]
-            self._add(workers[lasting], marks[lasting])
-        return hashlib.sha256(marks.tobytes()).digest()
+            places, lasting = missing[start : start + PIECE_MARKS], {}
+            for place, worker in zip(places, workers[places].tolist(), strict=True):
+                logged = told.known(worker)
+                if not (name := just_told.get(worker) or logged):
+                    return None
+                mark = marks[place * MARK_BYTES : (place + 1) * MARK_BYTES] = name_mark(worker, name)
+                if logged:
+                    lasting[worker] = mark
+            self._keep(lasting, told)
+        return hashlib.sha256(marks).digest()
 
-    def _clear(self, bits: int) -> None:
-        self._bits, self._count = bits, 0
-        self._workers, self._marks = np.zeros((2, 1 << bits), "<u8")  # 0 in both is a free place
+    def _keep(self, marks: dict[int, bytes], told: Names) -> None:
+        self._make_room(len(marks), told)
+        self._count += _marks.put(self._table, array("Q", marks).tobytes(), b"".join(marks.values()))
 
-    def _places(self, workers: Words) -> NDArray[np.int64]:
-        """Where each is, or else the free place that it would take."""
-        places = (workers * _SPREAD >> np.uint64(64 - self._bits)).view(np.int64)
-        astray = np.flatnonzero(self._workers[places] != workers)
-        while len(astray := astray[self._workers[places[astray]] != 0]):
-            places[astray] = (places[astray] + 1) % len(self._workers)
-            astray = astray[self._workers[places[astray]] != workers[astray]]
-        return places
-
-    def _add(self, workers: Words, marks: Words) -> None:
-        if 4 * (self._count + len(workers)) > len(self._workers):
-            held = np.flatnonzero(self._workers)
-            workers, marks = np.append(workers, self._workers[held]), np.append(marks, self._marks[held])
-            self._clear((4 * len(workers)).bit_length())
-        self._count += len(workers)
-        while len(workers):
-            places = self._places(workers)
-            self._workers[places] = workers
-            has_place = self._workers[places] == workers  # several may have wanted one
-            self._marks[places[has_place]] = marks[has_place]
-            workers, marks = workers[~has_place], marks[~has_place]
+    def _make_room(self, more: int, told: Names) -> None:
+        """A new table has only the workers whose names are still known."""
+        if told.turned == self._turned and (self._count + more) * ROOM_BYTES <= len(self._table):
+            return
+        known = array("Q", chain(told.newer, told.older))
+        marks, _ = _marks.look_up(self._table, known.tobytes())
+        self._table, self._turned = bytearray(2 * ROOM_BYTES * (len(known) + more)), told.turned
+        self._count = _marks.put(self._table, known.tobytes(), marks)
