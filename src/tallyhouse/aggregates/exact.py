@@ -11,9 +11,14 @@ from tallyhouse.aggregates._exact import total
 
 def sum_floats(numbers: NDArray[np.float64]) -> Fraction:
     """The exact sum of finite floats."""
+    return Fraction(*sum_as_ratio(numbers))
+
+
+def sum_as_ratio(numbers: NDArray[np.float64]) -> tuple[int, int]:
+    """The same as a numerator and a denominator, since a few steps with Fractions cost more than a sum."""
     digits, unit = total(numbers)
     whole = int.from_bytes(digits, "little", signed=True)
-    return Fraction(whole << unit) if unit >= 0 else Fraction(whole, 1 << -unit)
+    return (whole << unit, 1) if unit >= 0 else (whole, 1 << -unit)
 
 
 def rounded(number: Fraction) -> float:

@@ -3,7 +3,6 @@
 import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from fractions import Fraction
 
 import msgspec
 import numpy as np
@@ -24,7 +23,7 @@ from tallyhouse.aggregates.base import (
     trimmed,
 )
 from tallyhouse.aggregates.encoded import batches, list_head
-from tallyhouse.aggregates.exact import rounded, sum_floats
+from tallyhouse.aggregates.exact import rounded, sum_as_ratio, sum_floats
 from tallyhouse.values import FLOAT, INT, decode, encode
 
 MAX_QUANTILES = 101
@@ -140,8 +139,7 @@ class Stats(_Numeric, frozen=True, tag="stats"):
         ordered = _ordered(floats, ints)
         cut = trimmed(self.trim, len(ordered))
         kept = ordered[cut : len(ordered) - cut]
-        mean = sum_floats(kept) / len(kept)
-        summary = [len(ordered), float(mean), _deviation(kept, mean), ordered.item(0), ordered.item(-1)]
+        summary = [len(ordered), *_mean_and_deviation(kept), ordered.item(0), ordered.item(-1)]
         return encode(summary + [_quantile(ordered, level) for level in self.quantiles])
 
     def read(self, result: bytes, names: Mapping[int, str]) -> StatsResult:
@@ -194,16 +192,25 @@ def _ordered(floats: NDArray[np.float64], ints: list[int]) -> NDArray[np.float64
     return ordered
 
 
-def _deviation(ordered: NDArray[np.float64], mean: Fraction) -> float:
-    """The population standard deviation, worked out at a scale where no square can overflow."""
+def _mean_and_deviation(ordered: NDArray[np.float64]) -> tuple[float, float]:
+    """The deviation is a population's, worked out at a scale where no square can overflow.
+
+    Each `x` with an `x_under` is an exact ratio of integers, which one division rounds once.
+    """
+    mean, mean_under = sum_as_ratio(ordered)
+    mean_under *= len(ordered)
     peak = max(-ordered.item(0), ordered.item(-1))
     scale = math.ldexp(1.0, math.frexp(peak)[1] - 1)
-    scaled_mean = mean / Fraction(scale)
-    centre = float(scaled_mean)
+    over, under = scale.as_integer_ratio()
+    scaled, scaled_under = mean * under, mean_under * over
+    centre = scaled / scaled_under
+    over, under = centre.as_integer_ratio()
+    slip, slip_under = scaled * under - over * scaled_under, scaled_under * under
     offsets = ordered / scale - centre
-    slip = scaled_mean - Fraction(centre)
-    variance = float(sum_floats(offsets * offsets) / len(ordered) - slip * slip)
-    return min(math.sqrt(max(variance, 0.0)) * scale, peak + 0.0)
+    square, square_under = sum_as_ratio(offsets * offsets)
+    square_under *= len(ordered)
+    variance = (square * slip_under**2 - slip**2 * square_under) / (square_under * slip_under**2)
+    return mean / mean_under, min(math.sqrt(max(variance, 0.0)) * scale, peak + 0.0)
 
 
 def _quantile(ordered: NDArray[np.float64], level: float) -> float:
