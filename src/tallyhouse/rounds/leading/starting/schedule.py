@@ -10,6 +10,7 @@ from tallyhouse.rounds.replicated.state import Job
 
 AHEAD_S = 0.16  # a periodic round opens this early at most, so that its tasks can wait to share frames
 QUEUED_AHEAD_S = 0.4  # or this, if its input is queued. An election then delays no start.
+GATHERED_SHARE = 0.25  # of that, for which it may wait for others: the first in an entry costs the most
 ELECTION_S = 1.0  # starts delayed by less than this all run; after a longer gap at most the last one does
 
 
@@ -30,7 +31,7 @@ class Schedule:
     def review(self, job: Job, not_before: float = 0.0) -> None:
         if job.spec.every is None or not may_start(job):
             return
-        at = max(not_before, job.next_start - _ahead(job))
+        at = max(not_before, _opens_by(job))
         if at < self._at.get(job.id, math.inf):
             self._at[job.id] = at
             heapq.heappush(self._heap, (at, job.id))
@@ -71,6 +72,11 @@ def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[flo
         times = range(count - 1 if clock - last < spec.deadline / 2 else count, count)
     skip = Skip(job.id, times.start) if times.start else None
     return skip, [job.next_start + k * spec.every for k in times[:room]]
+
+
+def _opens_by(job: Job) -> float:
+    soonest, step_s = job.next_start - _ahead(job), GATHERED_SHARE * _ahead(job)
+    return soonest + -soonest % step_s if job.queue else soonest
 
 
 def _ahead(job: Job) -> float:
