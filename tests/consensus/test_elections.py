@@ -239,3 +239,22 @@ def test_elections_die_down_when_leading_is_what_makes_a_replica_slow(seed):
     terms = len(group.terms)
     overload(12)
     assert len(group.terms) <= terms + 5  # of 20 pauses
+
+
+@pytest.mark.parametrize("first", ["bc", "cb"])
+@pytest.mark.parametrize("later_s", [0.002, 0.004, 0.016, 0.02, 0.03])
+def test_followers_that_miss_their_leader_one_after_the_other_elect_as_soon_as_both_do(first, later_s):
+    group = Group().start().settle()
+    group.run(0.3)
+    term = group.a.status().term
+    group.a.kill(resets=False)
+    group.run(0.005)
+    group.replicas[first[0]].disconnected("a")
+    group.run(later_s)
+    group.replicas[first[1]].disconnected("a")
+    has_asked = later_s > 0.025
+    assert group.until(lambda: max(each.status().term for each in group.up) > term) < (
+        0.01 if has_asked else 0.03
+    )
+    group.until(lambda: group.leader)
+    assert group.leader.status().term == term + 1

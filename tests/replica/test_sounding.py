@@ -61,6 +61,12 @@ def test_a_follower_that_stalls_itself_concludes_nothing(follower):
     assert not follower.gives_up_within(1)
 
 
+def test_a_follower_that_stalled_once_asks_again(follower):
+    follower.delay_s = 0.015
+    follower.clock.after(0.001, lambda: setattr(follower, "delay_s", 0.0))
+    assert follower.gives_up_within(0.06)
+
+
 def test_after_a_node_that_had_only_stalled_it_waits_out_the_usual_timeout(follower):
     follower.hear(follower.front, 0.08)
     assert follower.gives_up_within(1)

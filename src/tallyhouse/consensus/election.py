@@ -40,6 +40,7 @@ class Election:
         self._tuning = tuning
         self._random = random
         self._gave_way = False
+        self._put_off: dict[str, tuple[VoteRequest, float]] = {}  # trials refused out of loyalty, and when
         self._leader: str | None = None
         self.postpone(None, now)
 
@@ -107,9 +108,12 @@ class Election:
             self.consent.outranked(node)
         if request.trial:
             granted = theirs >= mine and request.term >= state.term and not loyal
-            if granted and self._precedes(node, request.identity):
-                self._gave_way = True
-            elif theirs < mine and not loyal and not self.trial and not self.ballot:
+            if granted:  # its own trial would cross that candidate's ballot
+                self.stand_at = max(self.stand_at, now + self._tuning.reset_rank_s)
+                self._gave_way |= self._precedes(node, request.identity)
+            elif loyal:
+                self._put_off[node] = request, now
+            elif theirs < mine and not self.trial and not self.ballot:
                 self.hurry(node, now)
         else:
             granted = theirs >= mine and request.term == state.term and state.vote in (0, request.identity)
@@ -117,6 +121,13 @@ class Election:
                 self._writer.change(vote=request.identity)
                 self.postpone(None, now)
         self._output.sends.append((node, self._vote(request, granted)))
+
+    def reconsider(self, now: float) -> None:
+        """It no longer has a leader. A candidate that found that out a moment sooner need not ask again."""
+        put_off, self._put_off = self._put_off, {}
+        for node, (request, asked_at) in put_off.items():
+            if now - asked_at < self._tuning.retry_s:
+                self.answer(node, request, False, now)
 
     def count(self, node: str, vote: Vote) -> None:
         self.consent.heard(node)

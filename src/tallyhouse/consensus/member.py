@@ -351,6 +351,8 @@ class Member:
         if self._apply_due(now):
             self._machine.apply(now)
             self._applied_at = now
+        if not self._has_leader(now):
+            self._election.reconsider(now)
         won = self._election.step(may_lead, now)
         if self._term != term:
             self._follower, self._machine.settled_at = None, now + self._tuning.settle_s

@@ -49,9 +49,10 @@ class Router:
         attempt = call if since is None else _aged(call, now - since)
         since = since or now
         while True:
+            asked = self.mesh.leader(group)
             try:
                 patience_s = give_up - now if give_up else PATIENCE_S
-                if not self.mesh.leader(group) and (detour := self.detours.open.get(group)):
+                if not asked and (detour := self.detours.open.get(group)):
                     return await detour.call(_with_caller(attempt), reply)
                 return await self.mesh.call(group, _with_caller(attempt), reply, patience_s)
             except Unavailable:
@@ -61,7 +62,7 @@ class Router:
                     give_up = failed + PATIENCE_S
                 elif failed + RETRY_S >= give_up:
                     raise
-                else:
+                elif not asked or self.mesh.leader(group) in (asked, None):
                     await asyncio.sleep(RETRY_S)
             now = monotonic()
             attempt = as_resent(_aged(call, now - since))

@@ -15,7 +15,7 @@ from tallyhouse.wire.transport.link import Link
 
 ANSWER_S = 0.02  # for a probe,
 ANSWER_TRIPS = 3  # plus this many of the link's shortest round trips
-OWN_DELAY_S = 0.01  # a follower that wakes later than this may be the one that stalled
+OWN_DELAY_S = 0.01  # a follower that wakes later than this may be the one that stalled, and asks again
 AGAIN_S = 0.08  # so that one silence gets one probe
 BACK_S = 0.5  # a node that is heard again this soon had only stalled, as under a CPU quota,
 SHY_S = 300.0  # and then no node is judged this way for so long
@@ -41,7 +41,12 @@ class Sounding:
 
     def _judge(self, node: str, asked_at: float, by: float) -> None:
         now, host = monotonic(), self._replica.host
-        if now <= by and host.overdue_leader(now) == node and not self._is_heard(node, asked_at):
+        if host.overdue_leader(now) != node or self._is_heard(node, asked_at):
+            return
+        if now > by:
+            self._next_at = now
+            self.look(now)
+        else:
             host.disconnected(node)
             asyncio.get_running_loop().call_later(BACK_S, self._review, node, asked_at)
 
