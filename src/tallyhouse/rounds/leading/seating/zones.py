@@ -9,7 +9,7 @@ or whose gateway was lost before it said so. For those few, the zone is read fro
 """
 
 from collections.abc import Iterator
-from itertools import compress
+from itertools import accumulate, compress
 from random import Random
 
 import numpy as np
@@ -66,17 +66,19 @@ def answered_by_zone(
 ) -> Iterator[tuple[int, Bitmap, bool, str]]:
     """The wanted seats that these results have answered: each round's, by whether they count, and by zone."""
     rows, told = np.frombuffer(report.results, RESULT), np.frombuffer(outcomes, "<u4")
-    keys = np.array(sorted(wanted), "u8")
-    picked = true_at(among(rows["key"], keys) & (told <= LAST_FAILURE))
-    seats = rows["seat"][picked].astype("i8")
-    is_near = bitmaps.contains(bitmaps.union(wanted.values()), seats)
-    picked, seats = picked[is_near], seats[is_near]
-    zones = np.frombuffer(report.result_zones, "u1")[picked]
-    groups = (np.searchsorted(keys, rows["key"][picked]) << 1 | (told[picked] < FIRST_CODE)) << 8 | zones
-    found: dict[int, Bitmap] = {}
-    for group, seat in zip(groups.tolist(), seats.tolist(), strict=True):
-        found[group] = found.get(group, 0) | 1 << seat
-    for group, answered in found.items():
-        key = keys.item(group >> 9)
-        if answered := answered & wanted[key]:
-            yield key, answered, bool(group >> 8 & 1), session.zones[group & 0xFF]
+    keys = sorted(wanted)
+    ordered, packed = np.array(keys, "u8"), [bitmaps.pack(wanted[key]) for key in keys]
+    starts = np.array([0, *accumulate(map(len, packed))])  # of each round's bytes, in one bitmap of them all
+    picked = true_at(among(rows["key"], ordered) & (told <= LAST_FAILURE))
+    rounds, seats = np.searchsorted(ordered, rows["key"][picked]), rows["seat"][picked].astype("i8")
+    places, bits = starts[rounds] + (seats >> 3), (1 << (seats & 7)).astype("u1")
+    every = np.frombuffer(b"".join([*packed, b"\0"]), "u1")
+    kept = true_at((places < starts[rounds + 1]) & (every.take(places, mode="clip") & bits != 0))
+    picked = picked[kept]
+    kinds = (told[picked] < FIRST_CODE) << 8 | np.frombuffer(report.result_zones, "u1")[picked]
+    for kind in sorted(set(kinds.tolist())):
+        theirs, answered = kept[kinds == kind], np.zeros_like(every)
+        np.bitwise_or.at(answered, places[theirs], bits[theirs])
+        for at in sorted(set(rounds[theirs].tolist())):
+            part = answered[starts[at] : starts[at + 1]].tobytes()
+            yield keys[at], bitmaps.unpack(part), kind > 0xFF, session.zones[kind & 0xFF]
