@@ -18,6 +18,8 @@ STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
 RESPITE_S = 1.0  # so there are none for this long
 OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
+FIRST_S = 0.3  # of a term, in which rounds and calls are late already,
+FIRST_PACE_S = 0.006  # so entries are at most this far apart
 
 
 class Pacer:
@@ -28,6 +30,7 @@ class Pacer:
         self._slowest = math.inf
         self._awaited: set[int] = set()
         self._misses, self._respite_ends = 0, -math.inf
+        self._led_at = clock
 
     def suit(self, specs: list[JobSpec]) -> None:
         spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
@@ -48,7 +51,7 @@ class Pacer:
         return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
 
     def found_nothing(self, clock: float) -> None:
-        self.next_entry, self.tick = clock + self.pace(clock) / 2, None
+        self.next_entry, self.tick = clock + self._gap_s(self.pace(clock), clock) / 2, None
 
     def proposed(self, reporters: Iterable[int], clock: float) -> None:
         """The reporters are the sessions to wait for at the next tick. With none, there is no tick."""
@@ -61,10 +64,13 @@ class Pacer:
             self.tick = soonest + (self._surroundings.phase - soonest) % TICK_S
             self.next_entry = self.tick + STRAGGLER_S
         else:
-            self.next_entry, self.tick = clock + pace, None
+            self.next_entry, self.tick = clock + self._gap_s(pace, clock), None
 
     def heard(self, session: int, clock: float) -> None:
         if self.tick is not None and clock >= self.tick - 2 * TICK_SLACK_S:
             self._awaited.discard(session)
             if not self._awaited:
                 self.next_entry = min(self.next_entry, clock)
+
+    def _gap_s(self, pace: float, clock: float) -> float:
+        return min(pace, FIRST_PACE_S) if clock < self._led_at + FIRST_S else pace
