@@ -1,13 +1,13 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := pytest -q --dist loadgroup
+PYTEST := pytest -q --dist loadgroup --no-loadscope-reorder
 INSTALL := pip install -q --disable-pip-version-check
 CORES := $(shell nproc)
 one_for_each = $(shell echo $$((($(CORES) + $(1) - 1) / $(1))))
 SPARING := $(shell echo $$(((2 * $(CORES) + 2) / 3)))
 
 .PHONY: backup-drill decay demo formats lint model pin promises sanitize search sim soak test \
-	test-known test-lowest test-newest test-processes test-simulated test-slow test-speed test-storm
+	test-examples test-idle test-known test-lowest test-newest test-processes test-simulated test-slow test-speed test-storm
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
@@ -16,8 +16,8 @@ demo: .venv/.runtime
 test: lint
 	$(BIN)/$(PYTEST) -n $(SPARING) -m "not slow" --ignore tests/known
 
-# All the rest. `.ci/run` runs these four side by side with other steps, each on cores of its own.
-test-slow: test-simulated test-processes test-speed test-known
+# All the rest. `.ci/run` runs these side by side with other steps, each on cores of its own.
+test-slow: test-simulated test-processes test-idle test-speed test-known test-examples
 
 # These need only CPU.
 SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
@@ -34,9 +34,13 @@ test-speed: .venv/.dev
 	$(BIN)/$(PYTEST) $(LONE_TEST)
 
 # These run real processes, with cores to spare.
-test-processes: .venv/.examples
-	$(BIN)/$(PYTEST) -n $(SPARING) -m slow $(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) tests/known) \
-		--deselect $(LONE_TEST)
+test-processes: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(SPARING) -m "slow and not idle" --deselect $(LONE_TEST) \
+		$(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) $(EXAMPLE_TESTS) tests/known)
+
+# These wait for minutes, and need almost no CPU.
+test-idle: .venv/.dev
+	$(BIN)/$(PYTEST) -n 3 -m idle
 
 # The known issues, as expected failures.
 test-known: .venv/.dev
@@ -47,7 +51,7 @@ test-storm: .venv/.runtime
 	mkdir -p out
 	$(BIN)/tallyhouse drill scenarios/storm-small.toml --report out/storm-small.json
 
-# Each of the next three installs a copy of the source in its own folder, so that they can be built side by side.
+# Each of the next four installs a copy of the source in its own folder, so that they can be built side by side.
 SOURCE := pyproject.toml README.md $(shell find src -type f ! -name '*.so' ! -name '*.pyc' ! -path '*.egg-info/*')
 COPY_SOURCE = rm -rf $(@D) && mkdir -p $(@D)/source && cp -r pyproject.toml README.md src $(@D)/source
 TEST_TOOLS := hypothesis jsonschema pydantic pytest pytest-timeout pytest-xdist
@@ -65,6 +69,17 @@ build/lowest/.built: $(SOURCE)
 	$(PYTHON) -m venv $(@D)
 	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > $(@D)/versions.txt
 	$(@D)/bin/$(INSTALL) -c $(@D)/versions.txt '$(@D)/source[parquet]' $(TEST_TOOLS)
+	@touch $@
+
+# The examples that need other libraries, which take long to install.
+EXAMPLE_TESTS := tests/tasks/test_examples.py
+test-examples: build/examples/.built
+	build/examples/bin/$(PYTEST) $(EXAMPLE_TESTS)
+
+build/examples/.built: $(SOURCE) requirements.txt
+	@$(COPY_SOURCE)
+	$(PYTHON) -m venv $(@D)
+	$(@D)/bin/$(INSTALL) -c requirements.txt '$(@D)/source[examples]' $(TEST_TOOLS)
 	@touch $@
 
 # The tests of what runs in users' programs, on a recent Python from conda-forge. It needs micromamba.
@@ -153,14 +168,11 @@ $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or newer is needed: make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-.venv/.runtime: pyproject.toml requirements.txt $(wildcard src/*/*.h src/*/*/*.[ch] src/*/*/*/*.[ch] src/*/*/*/*/*.[ch]) | $(BIN)/python
+BUILT_FROM := pyproject.toml requirements.txt $(shell find src -name '*.[ch]')
+.venv/.runtime: $(BUILT_FROM) | $(BIN)/python
 	$(BIN)/$(INSTALL) -c requirements.txt -e .
 	@touch $@
 
-.venv/.dev: .venv/.runtime
+.venv/.dev: $(BUILT_FROM) | $(BIN)/python
 	$(BIN)/$(INSTALL) -c requirements.txt -e '.[dev]'
-	@touch $@
-
-.venv/.examples: .venv/.dev
-	$(BIN)/$(INSTALL) -c requirements.txt -e '.[dev,examples]'
-	@touch $@
+	@touch .venv/.runtime $@

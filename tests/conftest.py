@@ -30,14 +30,21 @@ def pytest_configure():
     signal.signal(signal.SIGINT, signal.default_int_handler)  # or they ignore it under a background shell
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """The longest tests, which ask for more time, go first, so that none of them is left running alone."""
+    """Tests that share a cluster run in one process, so it starts once and always has the same history.
 
-    def timeout_of(item):
-        marker = item.get_closest_marker("timeout")
-        return marker.args[0] if marker else 0
+    The longest tests and such groups go first, so that none of them is left running alone.
+    """
 
-    items.sort(key=timeout_of, reverse=True)
+    def length(item):
+        timeout, idle, group = map(item.get_closest_marker, ("timeout", "idle", "xdist_group"))
+        return timeout.args[0] if timeout else 0, bool(idle), bool(group)
+
+    for item in items:
+        if "shared" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}-{item.path.stem}"))
+    items.sort(key=length, reverse=True)
 
 
 def pytest_collection_finish():

@@ -51,7 +51,9 @@ def fill(client):
     return doomed, [kept.seal(number) for number in range(1, 41)]
 
 
-@pytest.mark.parametrize("hurried", [True, pytest.param(False, marks=pytest.mark.timeout(400))])
+@pytest.mark.parametrize(
+    "hurried", [True, pytest.param(False, marks=[pytest.mark.idle, pytest.mark.timeout(400)])]
+)
 def test_a_deleted_job_leaves_every_disk_and_that_of_a_node_that_was_away(tmp_path, monkeypatch, hurried):
     if hurried:
         (tmp_path / "sitecustomize.py").write_text(HURRIED)

@@ -12,7 +12,9 @@ from tests.worker.hosts import leader_of
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("forget_s", [0, pytest.param(135, marks=pytest.mark.timeout(300))])
+@pytest.mark.parametrize(
+    "forget_s", [0, pytest.param(135, marks=[pytest.mark.idle, pytest.mark.timeout(300)])]
+)
 def test_every_resend_gets_the_first_receipt_and_none_is_carried(cluster, forget_s):
     def resend(nodes):
         for node in nodes:

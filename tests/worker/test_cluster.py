@@ -135,7 +135,7 @@ def test_sigterm_drains(cluster, client, pid_1):
     assert (counters["drained"], counters.get("lost", 0)) == (2, 0)
 
 
-@pytest.mark.parametrize(("quiet_s", "idle_s"), [(2, 6), (30, 90)])
+@pytest.mark.parametrize(("quiet_s", "idle_s"), [(2, 6), pytest.param(30, 90, marks=pytest.mark.idle)])
 def test_idle_connections_outlive_an_impatient_proxy(cluster, client, quiet_s, idle_s):
     with impatient_proxy(load_profile(cluster.profile()).nodes, quiet_s) as (nodes, dropped):
         worker, reader = (
