@@ -23,30 +23,29 @@ def shared(tmp_path_factory):
         yield cluster
 
 
-def test_large_inputs_stop_at_their_jobs_bound_are_backed_up_and_then_run(shared, crew, tmp_path, caplog):
-    job, data = crew.job(th.Sum(), fanout=1, deadline=600), os.urandom(1_000_000)
-    with pytest.raises(th.Overloaded, match=f"{job.name!r} holds .* bytes of inputs"):
-        for number in range(100):
-            job.submit(data, key=str(number))
-    accepted = job.info().submitted
-    assert accepted == limits.JOB_INPUT_BYTES // len(data)
+def test_large_inputs_past_their_jobs_memory_are_backed_up_and_then_run(shared, crew, tmp_path):
+    job, data, accepted = crew.job(th.Sum(), fanout=1, deadline=600), os.urandom(1_000_000), 100
+    for number in range(accepted):
+        job.submit(data, key=str(number))
+    in_memory = limits.JOB_INPUT_BYTES // len(data)
     assert job.submit(data, key="0").round == 1
     assert crew.job(th.Sum(), paused=True).submit(data).round == 1
     run("backup", tmp_path / "backup", "--rate", 1000, "--profile", shared.profile("admin"))
-    assert max(len(job.queue) for _, job in survey(tmp_path / "backup").jobs) == accepted
-    eventually(lambda: job.info().opened == accepted, timeout=60)  # a new cluster may still await workers
+    held = max((len(job.queue), job.submitted) for _, job in survey(tmp_path / "backup").jobs)
+    assert held == (in_memory, accepted)
+    eventually(lambda: job.info().opened == in_memory, timeout=60)  # a new cluster may still await workers
     job.pause()
     crew.hire(lambda task, number: len(task.input), 4)
-    job.seal(accepted, timeout=60)
+    job.seal(in_memory, timeout=60)
     with ThreadPoolExecutor(1) as pool:
         graded = pool.submit(lambda: list(job.map(((f"more-{n}", data) for n in range(70)), window=70)))
-        eventually(lambda: "is waiting: job" in caplog.text, timeout=60)
+        eventually(lambda: job.info().submitted > accepted, timeout=60)
         job.resume()
         assert [seal.value for seal in graded.result(60)] == [len(data)] * 70
     job.delete()
 
 
-def test_a_flood_of_submits_is_told_overloaded_and_another_job_goes_on(shared, crew):
+def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(shared, crew):
     crew.hire(lambda task, number: 1, 1)
     flooded, other = crew.job(th.Sum(), paused=True), crew.job(th.Sum(), fanout=1, deadline=20)
 
@@ -64,8 +63,8 @@ def test_a_flood_of_submits_is_told_overloaded_and_another_job_goes_on(shared, c
         while not outcomes.done():
             assert other.submit(0).result(30).value == 1
     kinds = Counter(map(type, outcomes.result()))
-    assert kinds.keys() == {th.aio.Round, th.Overloaded}
-    assert kinds[th.aio.Round] == flooded.info().submitted <= limits.QUEUED_INPUTS
+    assert kinds.keys() - {th.Overloaded} == {th.aio.Round}
+    assert kinds[th.aio.Round] == flooded.info().submitted
     flooded.delete()
 
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from tallyhouse.client.job import Seal
+from tallyhouse.client.rounds import Seal
 from tallyhouse.client.seal import BaseSeal
 from tests.rounds.bench import Bench
 

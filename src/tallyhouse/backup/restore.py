@@ -24,10 +24,10 @@ from tallyhouse.consensus.messages import Position
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.teams import listed_name
 from tallyhouse.model.view import CATALOG
-from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import as_restored
+from tallyhouse.rounds.replicated.rewind import as_restored, take_from_block
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.record import owner_of
@@ -47,14 +47,13 @@ def restore(
         for _, job in contents.jobs:
             job.awaits_workers, job.was_cancelled = not job.ended, False
             job.held |= paused and not job.ended
-        for machine in contents.machines.values():
-            excuse_excess(machine.jobs.values())
         init(draft, contents.head)
         nodes = {name: load_node(draft / name) for name in load_profile(draft / "admin.toml").nodes}
         groups = [[nodes[name] for name in names] for names in next(iter(nodes.values())).settings.groups]
         _write_history(path, contents.machines, groups)
         _seed(CATALOG, groups[CATALOG], _catalog(contents))
         for shard, machine in contents.machines.items():
+            excuse_excess(machine.jobs.values())
             _seed(shard, groups[shard], bytes(snapshot.capture(machine)()))
     return contents
 
@@ -122,6 +121,8 @@ def _new_history(node: NodeConfig, shard: int) -> History:
 
 def _kept(machine: Machine, found: list[Record]) -> Iterator[Record]:
     for each in found:
+        if records.is_block(each.key):
+            take_from_block(machine, each)
         if record := as_restored(machine, each):
             machine.seq += 1
             yield Record(machine.seq, record.key, record.body, record.expires)

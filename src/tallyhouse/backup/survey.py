@@ -1,6 +1,6 @@
 """Reads a whole backup file, to check it and to find the jobs that it holds."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,9 +11,12 @@ from tallyhouse.errors import Invalid
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.rewind import put_back
+from tallyhouse.rounds.replicated.spooling.blocks import rounds_in
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
+
+Blocks = dict[int | None, list[range]]  # by job: the rounds in each block of its spool
 
 
 @dataclass
@@ -40,6 +43,7 @@ class Contents:
 
 def survey(path: Path) -> Contents:
     inputs: dict[int, bytes] = {}
+    blocks: Blocks = defaultdict(list)
     copied: Counter[int] = Counter()  # by shard: its history is there this far
     wanted: dict[int, int] = {}  # and its jobs need it this far. A shard is here until its ids come.
     for part in file.read(path):
@@ -48,10 +52,12 @@ def survey(path: Path) -> Contents:
         elif isinstance(part, InputPage):
             inputs |= part.inputs
         elif isinstance(part, JobPage):
-            _take_jobs(contents.machines[part.shard], part, inputs)
+            _take_jobs(contents.machines[part.shard], part, inputs, blocks)
             wanted[part.shard] = part.seq
         elif isinstance(part, HistoryPage):
             _count_seals(contents, part)
+            for record in (each for each in part.records if each.body and records.is_block(each.key)):
+                blocks[records.job_of(record.key)].append(rounds_in(record.body))
             if part.after == copied[part.shard]:
                 copied[part.shard] = part.last
         elif isinstance(part, JobIds) and copied[part.shard] >= wanted.get(part.shard, 0):
@@ -68,13 +74,13 @@ def survey(path: Path) -> Contents:
     return contents
 
 
-def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes]) -> None:
+def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes], blocks: Blocks) -> None:
     snapshot.check_format(page.format)
     machine.clock, machine.names.keep, machine.stood_still = page.clock, page.keep_names, page.stood_still
     for job in (decode(data, type=Job) for data in page.jobs):
         machine.jobs[job.id] = job
         if page.inputs_apart:
-            put_back(job, inputs)
+            put_back(job, inputs, blocks[job.id])
 
 
 def _count_seals(contents: Contents, page: HistoryPage) -> None:

@@ -1,5 +1,6 @@
 """`tallyhouse submit`: a round for each record of a file."""
 
+import json
 import shlex
 import sys
 from collections import Counter
@@ -84,6 +85,9 @@ class _Tally:
     callback=lambda _, __, pairs: named_texts(pairs, "run=17"),
     help="For each new round's tasks, and no part of the question. Repeatable.",
 )
+@click.option(
+    "--detach", is_flag=True, help="Queue the records and exit. Run it again without this for the seals."
+)
 @click.option("--window", type=int, help="Inputs to keep in hand. Default: as many as keep the fleet busy.")
 @profile_option
 @json_option
@@ -97,6 +101,7 @@ def submit(
     unordered: bool,
     timeout: float | None,
     meta: dict[str, str],
+    detach: bool,
     window: int | None,
     profile: str | None,
     as_json: bool,
@@ -108,7 +113,18 @@ def submit(
     finish a file: only new and short keys are asked. Ctrl-C withdraws the inputs that have not started.
     FILE may be - for standard input.
     """
+    if detach and (unordered or timeout or window):
+        raise click.UsageError(
+            "--detach waits for no seal, so it takes no --unordered, --timeout or --window"
+        )
     inputs, tally = read_inputs(file, **reading), _Tally()
+    asking: dict[str, Any] = {
+        "meta": meta,
+        "retry": not no_retry and ("thin" if retry == "thin" else True),
+        "replace": replace,
+        "version": version,
+        "on_conflict": lambda key, _: tally.changed_keys.append(str(key)),
+    }
     with connected(profile) as client:
         found = attach(client, name)
         if isinstance(inputs, list):
@@ -118,19 +134,14 @@ def submit(
         if found.info().state == "paused":
             resume = shlex.join(["tallyhouse", "job", "resume", name])
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
+        pairs = _pairs(file, inputs, found.spec.fanout)
+        if detach:
+            _tell_queued(found, found.enqueue(pairs, **asking), as_json)
+            _check_conflicts(tally)
+            return
         output = _Output(found, len(inputs), as_json, tally)
         job = Run(found, keys, output.flush)
-        seals = job.map(
-            _pairs(file, inputs, job.spec.fanout),
-            ordered=not unordered,
-            timeout=timeout,
-            window=window,
-            meta=meta,
-            retry=not no_retry and ("thin" if retry == "thin" else True),
-            replace=replace,
-            version=version,
-            on_conflict=lambda key, _: tally.changed_keys.append(str(key)),
-        )
+        seals = job.map(pairs, ordered=not unordered, timeout=timeout, window=window, **asking)
         try:
             with closing(cast(Generator[Seal, None, None], seals)):
                 output.print(seals)
@@ -138,15 +149,28 @@ def submit(
             _withdraw(job, tally)
             raise SystemExit(INTERRUPTED) from None
     _summarize(name, tally)
+    _check_conflicts(tally)
+    if left := len(inputs) - tally.statuses.total():
+        click.echo(f"Time ran out before {counted(left, 'record')}. Run the same command to go on.", err=True)
+    if tally.short_keys or left:
+        raise SystemExit(SOME_SHORT)
+
+
+def _tell_queued(job: Job, records: int, as_json: bool) -> None:
+    info = job.info()
+    queued = info.submitted - info.opened
+    if as_json:
+        click.echo(json.dumps({"job": job.name, "records": records, "queued": queued}))
+    else:
+        click.echo(f"Job {job.name!r} took {counted(records, 'record')}, and has {queued:,} queued.")
+
+
+def _check_conflicts(tally: _Tally) -> None:
     if tally.changed_keys:
         raise Conflict(
             f"{counted(len(tally.changed_keys), 'record')} got no grade, as the key has a round with "
             f"another input: {_some(tally.changed_keys)}. To grade the new input, add --replace"
         )
-    if left := len(inputs) - tally.statuses.total():
-        click.echo(f"Time ran out before {counted(left, 'record')}. Run the same command to go on.", err=True)
-    if tally.short_keys or left:
-        raise SystemExit(SOME_SHORT)
 
 
 def _pairs(file: Path, inputs: Iterable[Input], fanout: int) -> Iterator[Pair]:

@@ -12,12 +12,10 @@ from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
 
-import numpy as np
-from numpy.typing import NDArray
-
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, check_retry, plain, seconds_until
 from tallyhouse.client.details import Details
+from tallyhouse.client.enqueuing import Enqueuer
 from tallyhouse.client.feed import Feed
 from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.judges import Named
@@ -25,20 +23,18 @@ from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.mapping import Mapper, Options
 from tallyhouse.client.maps import Maps
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.client.seal import BaseSeal
+from tallyhouse.client.rounds import Round, Seal, checked
 from tallyhouse.client.tracing import meta_to_send
 from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
-from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys
+from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys, pairs_of
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound
-from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
+from tallyhouse.model.contributors import Contributor, contributors_of
 from tallyhouse.model.explaining.progress import Progress
-from tallyhouse.model.explaining.seats import Seat, no_input, seats_of
 from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.notes import Meta
-from tallyhouse.model.question import hashes_of_input, is_seal_of, lost_round, other_judges
+from tallyhouse.model.question import hashes_of_input, lost_round
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
-from tallyhouse.values import decode
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
@@ -105,13 +101,9 @@ class Job:
         A new round's tasks get `meta`, which is no part of the question.
         """
         key = None if key is None else key_text(key)
-        data = encode_input(input)
-        call = Submit(job=self.id, input=data, request=new_request(), key=key, after=after)
-        call.meta = meta_to_send(meta)
-        call.input_hash, call.raw_hash = hashes = hashes_of_input(data)
-        call.retry, call.replace = check_retry(retry), bool(replace)
-        named = self._named.at(version)
-        call.version, call.needs = named
+        call = self._submit_model(named := self._named.at(version), retry, replace, meta)
+        call.input, call.key, call.after = encode_input(input), key, after
+        call.input_hash, call.raw_hash = hashes = hashes_of_input(call.input)
         await self._maps.after_those_left()
         return Round(self, await self._caller.submit(call, self._in_time()), key, hashes, named)
 
@@ -180,6 +172,27 @@ class Job:
             ):  # a timeout must not be held up, so that hands in its inputs in the background
                 await mapper.wait_if_left()
 
+    async def enqueue(
+        self,
+        inputs: Keyed,
+        *,
+        retry: AskAgain = True,
+        replace: bool = False,
+        version: str | None = None,
+        on_conflict: OnConflict | None = None,
+        meta: Meta | None = None,
+    ) -> int:
+        """Give each (key, input) a round, as `map` would, and return their count without waiting for seals.
+
+        The rounds run with no driver. After an error, `unsent` has the inputs that were taken in vain.
+        """
+        queue = self._enqueuer(retry, replace, version, on_conflict, meta)
+        await self._maps.after_those_left()
+        with contextlib.closing(queue.batches(pairs_of(inputs), self._maps.unsent)) as batches:
+            for batch in batches:
+                await queue.send(batch)
+        return queue.count
+
     async def unsent(self) -> list[Pair]:
         """Take back the (key, input) pairs that maps took from iterators, and left without a round.
 
@@ -206,7 +219,7 @@ class Job:
             seal = await self.seal(await self._find(key), timeout, ordered=ordered)
             if seal.key != key_text(key):
                 raise Conflict(lost_round(seal.record))
-            return _checked(seal, namings)
+            return checked(seal, namings)
         if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
         if round < 1:
@@ -358,6 +371,23 @@ class Job:
         calls = MapCalls(self.id, self.name, self._caller, self._forward, self._connection.deadline)
         return Mapper(calls, window, Ramp(self.spec.fanout), options._replace(meta=meta_to_send(meta)))
 
+    def _enqueuer(
+        self,
+        retry: AskAgain,
+        replace: bool,
+        version: str | None,
+        on_conflict: OnConflict | None,
+        meta: Meta | None,
+    ) -> Enqueuer:
+        model = self._submit_model(self._named.at(version), retry, replace, meta)
+        return Enqueuer(model, self._caller, self._in_time, on_conflict)
+
+    def _submit_model(self, named: Named, retry: AskAgain, replace: bool, meta: Meta | None) -> Submit:
+        call = Submit(job=self.id, input=b"", request=new_request(), meta=meta_to_send(meta))
+        call.retry, call.replace = check_retry(retry), bool(replace)
+        call.version, call.needs = named
+        return call
+
     async def _withdraw(self) -> None:
         await self._caller.withdraw(self._owner, self._in_time())
 
@@ -422,64 +452,3 @@ class Job:
             )
 
         return await self._connection.call(forward, reply, deadline)
-
-
-def _checked(seal: "Seal", namings: list[Named]) -> "Seal":
-    if not seal.cancelled and not any(named.gave(seal.record) for named in namings):
-        raise Conflict(other_judges(seal.record))
-    return seal
-
-
-class Round:
-    """A submitted round. It runs whether or not anyone waits for it."""
-
-    def __init__(
-        self, job: Job, round: int, key: str | None, hashes: tuple[bytes, bytes], named: Named
-    ) -> None:
-        self.round, self.key, self._hashes = round, key, hashes
-        self._job, self._named, self._namings_before = job, named, len(job._namings)
-
-    def __repr__(self) -> str:
-        return f"<Round {self.round} of {self._job.name!r}>"
-
-    async def result(self, timeout: float | None = None, *, ordered: bool = True) -> "Seal":
-        """Conflict if another driver changed the job's judges while the input was queued.
-
-        Also if a forced recovery lost the round. Unless `ordered`, it does not wait for earlier rounds.
-        """
-        seal = await self._job.seal(self.round, timeout, ordered=ordered)
-        if not is_seal_of(seal.record, self.key, *self._hashes):
-            raise Conflict(lost_round(seal.record))
-        return _checked(seal, [self._named, *self._job._namings[self._namings_before :]])
-
-
-class Seal(BaseSeal):
-    def __init__(self, record: SealRecord, job: Job) -> None:
-        super().__init__(record, job.spec)
-        self._job = job
-
-    async def contributors(self) -> list[Contributor]:
-        """Everyone whose result is in the value, by origin and then seat."""
-        return contributors_of(await self._job.detail(self.round))
-
-    async def values(self) -> list[Any]:
-        """What each contributor sent, in the same order, if the job has `keep_values`."""
-        kept = (await self._job.detail(self.round, names=False, values=True)).values
-        if kept is None and self.fresh + self.late:
-            raise NotFound(f"round {self.round} kept no values; give its job keep_values=True")
-        return [] if kept is None else kept_values(kept)
-
-    async def input(self) -> Any:
-        """What was asked, if the job has `keep_inputs`."""
-        [data] = await self._job._details.inputs([self.round])
-        if data is None:
-            raise NotFound(no_input(self.record))
-        return decode(data)
-
-    async def seats(self) -> list[Seat]:
-        """A dict for each seat. Without `keep_values`, all but the fresh seats' workers may be None."""
-        return seats_of(self.record, await self._job.detail(self.round, values=True))
-
-    async def rows(self) -> NDArray[np.void]:
-        """The contributors as an array of origin, seat and worker id: far cheaper than with names."""
-        return (await self._job.detail(self.round, names=False)).rows()

@@ -11,13 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tallyhouse.client import job as aio_job
+from tallyhouse.client import rounds as aio_rounds
 from tallyhouse.client import session
 from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
 from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.mapping import Mapper
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import Keyed, Pair, Window, known_keys
+from tallyhouse.client.window import Keyed, Pair, Window, known_keys, pairs_of
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
@@ -182,6 +183,24 @@ class Job:
                 self._loop.call(Mapper.abandon, mapper)
             self._loop.run_if_able(mapper.leave())
 
+    def enqueue(
+        self,
+        inputs: Keyed,
+        *,
+        retry: AskAgain = True,
+        replace: bool = False,
+        version: str | None = None,
+        on_conflict: OnConflict | None = None,
+        meta: Meta | None = None,
+    ) -> int:
+        """Give each (key, input) a round, as `map` would, and return their count. It waits for no seal."""
+        queue, maps = self._job._enqueuer(retry, replace, version, on_conflict, meta), self._job._maps
+        self._loop.run(maps.after_those_left())
+        with contextlib.closing(queue.batches(pairs_of(inputs), maps.unsent)) as batches:
+            for batch in batches:
+                self._loop.run(queue.send(batch))
+        return queue.count
+
     def _keys_of(self, inputs: Keyed) -> list[str]:
         return known_keys(inputs)
 
@@ -201,7 +220,7 @@ class Job:
     ) -> "Seal":
         return self._seal_from(self._job.seal(round, timeout, key=key, ordered=ordered))
 
-    def _seal_from(self, call: Coroutine[Any, Any, aio_job.Seal]) -> "Seal":
+    def _seal_from(self, call: Coroutine[Any, Any, aio_rounds.Seal]) -> "Seal":
         return Seal(self._loop.run(call).record, self._job, self._loop)
 
     def latest_short(self) -> "Seal":
@@ -281,7 +300,7 @@ class Run(Job):
 
 
 class Round:
-    def __init__(self, round: aio_job.Round, loop: Background) -> None:
+    def __init__(self, round: aio_rounds.Round, loop: Background) -> None:
         self.round, self.key = round.round, round.key
         self._round, self._loop = round, loop
 
@@ -299,8 +318,8 @@ class Seal(BaseSeal):
         self._job, self._loop = job, loop
 
     @property
-    def _seal(self) -> aio_job.Seal:
-        return aio_job.Seal(self.record, self._job)
+    def _seal(self) -> aio_rounds.Seal:
+        return aio_rounds.Seal(self.record, self._job)
 
     def contributors(self) -> list[Contributor]:
         return self._loop.run(self._seal.contributors())

@@ -21,7 +21,7 @@ from tallyhouse.wire.calls import FIRST_KEYS
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
-MOST_QUEUED_BYTES = 64 * limits.MIB
+MOST_QUEUED_BYTES = limits.JOB_INPUT_BYTES // 2  # so that they seldom have to wait on disk
 MOST_DONE = 250_000  # answers that wait for an earlier input's
 MOST_BYTES = 4096 * limits.MIB  # of those, and of inputs, which are kept in case they must be asked again
 FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
@@ -44,6 +44,17 @@ def key_text(key: Key) -> str:
     text = key if isinstance(key, str | bool) or not isinstance(key, Integral) else str(int(key))
     check_name("a key", text)  # type: ignore[arg-type]
     return text  # type: ignore[return-value]
+
+
+def item_of(pair: Pair, place: int = 0) -> Item:
+    if not isinstance(pair, tuple | list) or len(pair) != 2:
+        raise Invalid(f"give a mapping or (key, input) pairs, not a {type(pair).__name__} alone")
+    key, data = key_text(pair[0]), pair[1].data if type(pair[1]) is Encoded else encode_input(pair[1])
+    return Item(key, data, *hashes_of_input(data), place, pair[0])
+
+
+def pairs_of(inputs: Keyed) -> Iterable[Pair]:
+    return inputs.items() if isinstance(inputs, Mapping) else inputs
 
 
 def known_keys(inputs: object) -> list[str]:
@@ -120,17 +131,14 @@ class Window:
         )
 
     def add(self, pair: Pair) -> Item:
-        if not isinstance(pair, tuple | list) or len(pair) != 2:
-            raise Invalid(f"map takes a mapping or (key, input) pairs, not a {type(pair).__name__} alone")
-        key, data = key_text(pair[0]), pair[1].data if type(pair[1]) is Encoded else encode_input(pair[1])
-        item = self._items[self._taken] = Item(key, data, *hashes_of_input(data), self._taken, pair[0])
+        item = self._items[self._taken] = item_of(pair, self._taken)
         self._taken += 1
-        self._taken_bytes += len(data)
+        self._taken_bytes += len(item.input)
         return item
 
     def read(self, inputs: Keyed) -> Iterator[Item]:
         with self.reading():
-            for self._in_hand in inputs.items() if isinstance(inputs, Mapping) else inputs:
+            for self._in_hand in pairs_of(inputs):
                 item, self._in_hand = self.add(self._in_hand), None
                 yield item
                 if self.has_ended:

@@ -41,7 +41,7 @@ class Arrivals:
 
     def note_call(self, job: Job, clock: float) -> None:
         """Before any of the call's inputs is taken."""
-        marks, next_round = self._marks, job.opened + len(job.queue) + 1
+        marks, next_round = self._marks, job.submitted + 1
         while marks and marks[-1][0] >= next_round:  # no input has come since
             marks.pop()
         if not marks or clock - marks[-1][1] >= MARK_S:
@@ -100,7 +100,7 @@ class Demand:
 
     def progress(self, job: Job, number: int | None, clock: float) -> Progress:
         """Of a round that has not sealed, or else of the oldest such round."""
-        oldest, newest = job.sealed + 1, job.opened + len(job.queue)
+        oldest, newest = job.sealed + 1, job.submitted
         number = oldest if number is None else number
         if job.has_settled(number) or number > newest:
             raise NotFound(f"round {number} of {job.name!r} is neither open nor queued")
@@ -147,8 +147,8 @@ class Demand:
             return 0, clock
         if self.leader.fleet.throttles.explain(job):  # more workers would not help
             return 0, clock
-        if job.queue:
-            return len(job.queue) * spec.fanout, self._came_at(job, job.opened + 1)
+        if job.has_queued:
+            return (job.submitted - job.opened) * spec.fanout, self._came_at(job, job.opened + 1)
         if self._is_asked(job, clock) and self._live(job, spec) < spec.floor_count:
             return spec.fanout, self._arrivals[job.id].asking_since
         return 0, clock
@@ -174,7 +174,7 @@ class Demand:
             return Progress(
                 job=job.name,
                 round=number,
-                key=job.queue[place].key,
+                key=job.queued(number).key,
                 state="queued",
                 elapsed=clock - self._came_at(job, number),
                 deadline=job.spec.deadline,
@@ -203,6 +203,8 @@ class Demand:
             return "the job is paused"
         if job.spec.every is not None:
             return f"the job starts a round every {job.spec.every:g} s"
+        if not job.queue:
+            return self._machine.jobs.late_work_refusal(job) or "its input is on disk, and waits for memory"
         if job.room <= 0:
             return "the job has as many rounds open as it may"
         blocked = self.leader.why_blocked(job) or self.leader.fleet.throttles.explain(job)

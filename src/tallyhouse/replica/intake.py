@@ -26,6 +26,7 @@ from tallyhouse.errors import (
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.replica.history import keys, questions
 from tallyhouse.replica.history.archive import Archive
+from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
@@ -52,6 +53,8 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.mesh import round_key
 
 RECOUNT_S = 0.05
+DISK_WAIT_S = 5.0
+LOOKUPS = 3  # that answer none of a batch, before it is sent back
 REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and is then sent back
 
 Commit = Callable[[list[Command | None]], Awaitable[list[Answer | None]]]
@@ -63,8 +66,8 @@ _REFUSALS = Conflict, Invalid, Overloaded, Stale, Unavailable
 class _Refusals:
     """Why the shard can take no new round, which it is asked once for all the like submits of a batch."""
 
-    def __init__(self, ask: Callable[[Submit], str]) -> None:
-        self._ask = ask
+    def __init__(self, ask: Callable[[Submit], str], of_spool: str) -> None:
+        self._ask, self.of_spool = ask, of_spool
         self._known: dict[tuple[bool, str | None], str] = {}
 
     def of(self, call: Submit) -> str:
@@ -98,7 +101,7 @@ class Intake:
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait or job.over_budget
-        submitted = job.opened + len(job.queue)
+        submitted = job.submitted
         lack = self._lack_of_workers(job, call) if self._leader().sessions.knows_fleet else ""
         return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown, job.settled)
 
@@ -130,7 +133,7 @@ class Intake:
         await self._commit([None])
         job = self._shard.machine.jobs.find(call.job)
         questions.check_judges(job, call)
-        tags, submitted = job.spec.need.tags, job.opened + len(job.queue)
+        tags, submitted = job.spec.need.tags, job.submitted
         if (named := job.spec.version or call.version) != UNDECIDED:
             return Versions([named], named, tags, submitted)
         firsts = await self._rounds_by_key(job, call.keys[:FIRST_KEYS])
@@ -189,7 +192,7 @@ class Intake:
         return outcomes
 
     async def _answer_part(
-        self, job_id: int, calls: list[Submit], stale: dict[bytes, Stale]
+        self, job_id: int, calls: list[Submit], stale: dict[bytes, Stale], tries: int = LOOKUPS
     ) -> list[Outcome]:
         """A call that the shard sends back, since its key changed after the lookup, is looked up again."""
         outcomes = await self._look_up_and_log(job_id, calls, stale)
@@ -197,8 +200,8 @@ class Intake:
             if isinstance(outcome, Stale):
                 stale[stem_of(call.request)] = outcome
         overtaken = [at for at, outcome in enumerate(outcomes) if isinstance(outcome, Unavailable)]
-        if 0 < len(overtaken) < len(calls):
-            again = await self._answer_part(job_id, [calls[at] for at in overtaken], stale)
+        if overtaken and (tries := tries - (len(overtaken) == len(calls))):
+            again = await self._answer_part(job_id, [calls[at] for at in overtaken], stale, tries)
             for at, outcome in zip(overtaken, again, strict=True):
                 outcomes[at] = outcome
         return outcomes
@@ -210,14 +213,16 @@ class Intake:
 
         A deposed leader might not know that the job's version has changed.
         """
+        await self._await_disk(job_id)
         leader, machine = self._leader(), self._shard.machine
         job = machine.jobs.find(job_id)
-        checked = job.settled
+        checked, searched = job.settled, job.submitted
         requests = [request_label(call.request) for call in calls if call.resent and call.key is not None]
         labels = list(map(label_of, calls))
         found = await keys.latest(machine, self._archive, job, [*labels, *requests])
         steps: list[Step] = []
-        stamping, refusals = [], _Refusals(partial(self._refusal, job))
+        stamping = []
+        refusals = _Refusals(partial(self._refusal, job), spool_refusal(machine.jobs, self._archive))
         for call, label in zip(calls, labels, strict=True):
             step: Step | None = stale.get(stem_of(call.request)) if stale else None
             if step is None and (call.resent or call.raw_hash or call.replace or label in found):
@@ -225,6 +230,8 @@ class Intake:
             elif step is None:
                 step = self._ask(job, CheckedSubmit(call, checked), refusals)
             steps.append(step)
+            if isinstance(step, CheckedSubmit):
+                step.searched, step.may_spool = searched, not refusals.of_spool
             if isinstance(step, Stale):
                 stale[stem_of(call.request)] = step
             elif call.seen is not None and _must_stamp(call, step):
@@ -283,7 +290,7 @@ class Intake:
             if call.only_finds:
                 return NotFound(f"key {call.key!r} has no round for this question")
             check_fresh(job, call)
-            self._shard.machine.jobs.check_submit(job, call)
+            self._shard.machine.jobs.check_submit(job, call, refusals.of_spool)
         except _REFUSALS as error:
             return error
         return Overloaded(reason) if (reason := refusals.of(call)) else command
@@ -329,11 +336,8 @@ class Intake:
         """Nothing is logged unless the key goes back to an earlier input, or an unsettled round changes."""
         input_hash = input_hash_of(call)
         goes_back = call.replace and not questions.is_foremost(input_hash, self._judges(job, call), rounds)
-        queue = (
-            job.queue[best.round - job.opened - 1 : best.round - job.opened]
-            if best.round > job.opened and not job.has_settled(best.round)
-            else []
-        )
+        is_queued = job.opened < best.round <= job.submitted and not job.has_settled(best.round)
+        queue = [job.queued(best.round)] if is_queued else []
         is_shared = any(queued.is_withdrawn or shared_with(job, queued, call) != queued for queued in queue)
         if round_ := self._shard.machine.open.get(round_key(job.id, best.round)):
             is_shared = owners_with(round_.asked, call) != round_.asked.owners
@@ -364,6 +368,13 @@ class Intake:
             await asyncio.sleep(RECOUNT_S)
             if not self._leader().fleet.is_regathering(job, graded):
                 self._waiting_since.pop(job.id, None)
+
+    async def _await_disk(self, job_id: int) -> None:
+        """A driver that spools faster than history is written is slowed before it is refused."""
+        for _ in range(round(DISK_WAIT_S / RECOUNT_S)):
+            if not (self._archive.is_behind and job_id in self._shard.machine.jobs.spools.jobs):
+                return
+            await asyncio.sleep(RECOUNT_S)
 
     async def _await_fleet(self, job: Job, call: Insisting) -> None:
         """A leader that has yet to hear of all workers does not claim that they are too few."""

@@ -29,6 +29,7 @@ from tallyhouse.replica.history.peers import Peers
 from tallyhouse.replica.history.reads import Reads
 from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.replica.history.unshelving import Unshelver
+from tallyhouse.replica.history.unspooling import Unspooler
 from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.listing import page_of
 from tallyhouse.replica.routes import Routes
@@ -135,6 +136,7 @@ class ShardApp(App):
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
         self._sounding = Sounding(replica)
         self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
+        self._unspooler = Unspooler(shard, self.archive, self._commit)
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
@@ -158,6 +160,7 @@ class ShardApp(App):
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             tasks.create_task(self._unshelver.run())
+            tasks.create_task(self._unspooler.run())
             tasks.create_task(self._check_clock())
             while True:
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
@@ -202,6 +205,7 @@ class ShardApp(App):
         self._confirmer.flush()
         self._sounding.look(monotonic())
         self._unshelver.flush()
+        self._unspooler.flush()
 
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
@@ -262,7 +266,8 @@ class ShardApp(App):
             case DescribeRound():
                 await self._barrier()
                 job = self.service.machine.jobs.find(call.job)
-                return self._leaders_demand().progress(job, call.round, self._clock())
+                progress = self._leaders_demand().progress(job, call.round, self._clock())
+                return await self._unspooler.with_key(job, progress)
             case FindShort():
                 return await self._reads.latest_short(call.job)
             case ReadWaiting():

@@ -12,12 +12,14 @@ from tallyhouse import limits, values
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED
 from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.replica.history import unspooling
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.jobs import input_hash_of
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.records import Asked
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.spooling.blocks import with_terms
+from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
 
@@ -27,9 +29,18 @@ SAMPLE_BYTES = 2 * limits.MIB
 
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
     """The latest round of each label that has one. It misses none that had settled when it was called."""
+    places = job.spool.places_of(labels).tolist() if job.spool else []
+    spooled = await unspooling.read(archive, job, [job.spool.first + place for place in places])
     numbers = {label: job.labels[label][0] for label in labels if label in job.labels}
-    unsealed = {label: _unsealed(machine, job, n) for label, n in numbers.items() if not job.has_settled(n)}
+    unsealed = {
+        label: _unsealed(machine, job, n, {}) for label, n in numbers.items() if not job.has_settled(n)
+    }
     found = {label: asked for label, asked in unsealed.items() if asked}
+    for number, queued in spooled.items():
+        if number in job.spool and (asked := _unsealed(machine, job, number, spooled)):
+            found[queued.label] = asked
+        elif number in job.spool:  # history will remember it, once it has left the spool
+            found[records.request_label(queued.request)] = Asked(number, queued.input_hash)
     wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
     bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
     stored = {label: body for label, body in zip(wanted, bodies, strict=True) if body is not None}
@@ -52,8 +63,9 @@ async def all_rounds(
         rounds, listed = [replace(last, status="expired") if is_expired else last], last.earlier
     else:
         rounds, listed = [], [(last.round, last.input_hash), *last.earlier]
-    unsealed = [n for n, _ in listed if not job.has_settled(n) and n <= job.opened + len(job.queue)]
-    rounds += filter(None, (_unsealed(machine, job, number) for number in unsealed))
+    spooled = await unspooling.read(archive, job, [number for number, _ in listed])
+    unsealed = [n for n, _ in listed if not job.has_settled(n) and n <= job.submitted]
+    rounds += filter(None, (_unsealed(machine, job, number, spooled) for number in unsealed))
     sealed = [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]
     wanted = [records.seal_key(job.id, number) for number, _ in sealed]
     wanted += [records.order_key(job.id, records.key_label(key))] if last.earlier else []
@@ -89,7 +101,7 @@ def _place(number: int, order: list[int]) -> tuple[int, int]:
     return 0 if number > max(order, default=0) else 2, -number
 
 
-def _unsealed(machine: Machine, job: Job, number: int) -> Asked | None:
+def _unsealed(machine: Machine, job: Job, number: int, spooled: dict[int, Queued]) -> Asked | None:
     """None if it was withdrawn. A queued input will run under the job's version and needs at its opening."""
     if number <= job.opened:
         round_ = machine.open[round_key(job.id, number)]
@@ -97,9 +109,11 @@ def _unsealed(machine: Machine, job: Job, number: int) -> Asked | None:
         if is_of_unknown_version(version, round_.question, queued.input_hash, queued.key):
             version = UNDECIDED
     else:
-        queued = job.queue[number - job.opened - 1]
+        queued = job.queued(number)
+        if number in job.spool:
+            queued = with_terms(spooled.get(number, unspooling.LOST), job.spool.terms_of(number))
         version, spec = job.spec.version or queued.bound_version, job.spec
-    if queued.is_withdrawn and queued.key is not None:
+    if queued.is_withdrawn and not queued.label:
         return None
     input_hash = queued.input_hash or short_hash(queued.input)  # one of format 1 has none
     return Asked(

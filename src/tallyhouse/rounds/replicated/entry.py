@@ -7,7 +7,7 @@ from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord, Trail
-from tallyhouse.rounds.replicated.state import FrozenEarlier, SeatLog
+from tallyhouse.rounds.replicated.state import FrozenEarlier, Queued, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
 from tallyhouse.wire.mesh import SeatNote
@@ -38,6 +38,8 @@ class CheckedSubmit(Struct, tag=True):
     replaces: int = 0  # the key's latest round, if the leader found that it must be asked again
     earlier: FrozenEarlier = ()  # and those of its rounds that are worth remembering
     outdone: tuple[bytes, bytes] | None = None  # the request and the input's hash of `replaces`
+    searched: int = 0  # the job's last round, when its spool was searched for the key
+    may_spool: bool = False  # the disk has room for it, should memory have none
 
 
 class Reuse(Struct, tag=True):
@@ -58,7 +60,15 @@ class Answered(Struct, tag=True):
     calls: list[tuple[bytes, bytes, int]]
 
 
-Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted
+class Unspool(Struct, tag=True):
+    """Brings the first inputs of a job's spool back into memory: see spooling/spools.py."""
+
+    job: int
+    first: int
+    inputs: list[Queued]
+
+
+Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted | Unspool
 
 
 class Entry(Struct, array_like=True):

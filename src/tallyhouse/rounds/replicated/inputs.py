@@ -1,10 +1,11 @@
-"""Counts the inputs that a shard holds, and decides whose are refused when there are too many.
+"""Counts the inputs that a shard holds in memory, and decides whose do not fit.
 
 An input is held from its submit until its round seals, and is in every snapshot and backup meanwhile. So
 there is a bound for each job, which fits in one page of a backup, and one for the shard's snapshot.
 
 Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
-what is still free. So backlogs are refused while there is still room for a job that holds little.
+what is still free. So backlogs go to disk (see spooling/) while there is still room for a job that holds
+little.
 
 A job that is short of room **shelves** its open rounds' inputs: they move to history, and no longer count.
 A restore brings them back to the queue, so it **excuses** whatever it finds past the bounds.
@@ -69,6 +70,11 @@ class HeldInputs:
             f"job {job.name!r} holds {held:,} bytes of inputs, and may hold {limit:,}{crowded}; "
             "wait for some of its rounds to seal"
         )
+
+    def may_unspool(self, job: Job, cost: int, is_first: bool) -> bool:
+        """An idle job gets its next input even on a crowded shard, since that has been accepted."""
+        is_idle = is_first and not job.queue and not job.open_count
+        return not self.refusal(job, cost) or (is_idle and self.total + cost <= limits.SHARD_INPUT_BYTES)
 
     def is_short(self, job_id: int) -> bool:
         return self._by_job.get(job_id, 0) > SHELVE_SHARE * self._limit(self.total)

@@ -24,7 +24,6 @@ from tallyhouse.rounds.replicated.cancels import (
     disowned,
     open_rounds_of,
     owners_with,
-    shared_with,
     stop,
     stop_chosen,
 )
@@ -33,6 +32,7 @@ from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BY
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.specs import changed_spec, check_input
+from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
@@ -53,7 +53,7 @@ class Jobs(dict[int, Job]):
         self.format = FORMAT  # of the entry that is being applied
         self.open: OrderedDict[int, Round] = OrderedDict()  # their rounds, in the order of opening
         self.originals = Originals()
-        self.held = HeldInputs()
+        self.held, self.spools = HeldInputs(), spools.Spools()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
         self.seats_held = 0  # by the rounds in memory
         self.seats: Counter[int] = Counter()  # the same, by job
@@ -113,37 +113,43 @@ class Jobs(dict[int, Job]):
         if is_overtaken and call.version == UNDECIDED and not call.replace:
             if input_hash != known_hash:
                 raise another_input(call, known_round)
-            if (place := known_round - job.opened - 1) >= 0:
-                job.queue[place] = shared_with(job, job.queue[place], call)
+            if known_round > job.opened:
+                spools.share(job, known_round, call)
             else:
                 self._share_open(job, known_round, call)
             return known_round
         self._check_lookup(job, call, command.replaces, command.checked)
+        if job.spool.rows and job.spool.may_have_after(label, command.searched):
+            raise _look_again()
         self._check_call(job, call)
-        last = job.opened + len(job.queue)
+        last = job.submitted
         if call.after not in (None, last) and not command.replaces:
             raise Conflict(f"job {job.name!r} is at round {last}, not {call.after}: another driver went on")
-        self._check_queue(job)
-        self._hold(job, len(call.input), self.held.cost_of(call.input, label, call.meta))
+        cost = self.held.cost_of(call.input, label, call.meta)
+        if not (is_spooled := self._must_spool(job, call, cost, command.may_spool)):
+            self._hold(job, len(call.input), cost)
         _wake(job, clock, job.has_input)
         queued = Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
         queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
-        job.queue.append(queued)
-        job.labels[label] = last + 1, input_hash
+        if is_spooled:
+            self.spools.add(self, job, queued)
+        else:
+            job.queue.append(queued)
+            job.labels[label] = last + 1, input_hash
         if self.format > 3 and command.replaces:
             job.stamps.stamp(label, call.request)
         if command.outdone:
-            self._remember(job, *command.outdone, command.replaces, clock)
+            self.remember(job, *command.outdone, command.replaces, clock)
         return last + 1
 
     def reuse(self, command: Reuse, clock: float) -> int:
         call, label = command.call, label_of(command.call)
         job = self.find(call.job)
         self._check_lookup(job, call, command.latest, command.checked)
-        if (place := command.round - job.opened - 1) >= 0 and not job.has_settled(command.round):
-            if place >= len(job.queue) or job.queue[place].is_withdrawn:
+        if command.round > job.opened and not job.has_settled(command.round):
+            if command.round > job.submitted or job.queued(command.round).is_withdrawn:
                 raise _look_again()
-            job.queue[place] = shared_with(job, job.queue[place], call)
+            spools.share(job, command.round, call)
         elif command.binds:
             raise _look_again()
         else:
@@ -152,7 +158,7 @@ class Jobs(dict[int, Job]):
             until = job.kept_until if all(map(job.has_settled, command.order)) else math.inf
             self.store(records.order_key(job.id, label), encode(command.order), until)
             job.stamps.stamp(label, call.request)
-            self._remember(job, call.request, call.input_hash, command.round, clock)
+            self.remember(job, call.request, call.input_hash, command.round, clock)
         return command.round
 
     def passes_over(self, job: Job, number: int, call: Submit) -> bool:
@@ -173,12 +179,12 @@ class Jobs(dict[int, Job]):
             stamps.stamp_answered(label, request, seen)
         return stamps.count
 
-    def check_submit(self, job: Job, call: Submit) -> None:
+    def check_submit(self, job: Job, call: Submit, spool_refusal: str) -> None:
         """Raise what a submit that needs a new round would raise now, so that it need not be logged."""
         self._check_call(job, call)
-        self._check_queue(job)
-        if refusal := self.held.refusal(job, self.held.cost_of(call.input, label_of(call), call.meta)):
-            raise Overloaded(refusal)
+        cost = self.held.cost_of(call.input, label_of(call), call.meta)
+        if self._must_spool(job, call, cost, may_spool=True) and spool_refusal:
+            raise Overloaded(f"job {job.name!r} can queue no more inputs, as {spool_refusal}")
 
     def standing_refusal(self, job: Job, rounds: int = 1) -> str:
         """Why so many more rounds may not open on its standing input. A job with none open may open one.
@@ -187,7 +193,7 @@ class Jobs(dict[int, Job]):
         """
         if job.spec.every and (count := self.unretired[job.id]) >= limits.SEALED_ROUNDS:
             return f"job {job.name!r} has {count:,} sealed rounds open to late work; shorten late_window"
-        if job.queue or job.input is None or job.open_count + rounds <= 1:
+        if job.has_queued or job.input is None or job.open_count + rounds <= 1:
             return ""
         return self.held.refusal(job, rounds * self.held.cost_of(job.input))
 
@@ -196,7 +202,7 @@ class Jobs(dict[int, Job]):
         taken = job.queue[:count]
         del job.queue[:count]
         self.unopened_bytes -= sum([len(with_hash(asked).input) for asked in taken])
-        if taken and job.closing and not job.queue:
+        if taken and job.closing and not job.has_queued:
             job.state = "closed"
         for _ in range(count - len(taken)):
             standing = job.input or b""
@@ -216,7 +222,7 @@ class Jobs(dict[int, Job]):
     def recount(self) -> None:
         """Count the inputs afresh, as for jobs that were read from a snapshot."""
         held = self.held = HeldInputs(self._record_bytes)
-        self.unopened_bytes = 0
+        self.unopened_bytes, self.spools.jobs = 0, {job.id for job in self.values() if job.spool}
         for job in self.values():
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
             held.add(job.id, held.cost_of(job.input) + sum(map(held.cost_of_asked, job.queue)))
@@ -244,8 +250,9 @@ class Jobs(dict[int, Job]):
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
         self._check_spec(spec, standing)
-        if self.format > 1 and spec.fanout > job.spec.fanout and job.queue:
-            check_input(spec, max((queued.input for queued in job.queue), key=len), "a queued input")
+        if self.format > 1 and spec.fanout > job.spec.fanout and job.has_queued:
+            inputs = bytes(job.spool.largest_bytes), *(queued.input for queued in job.queue)
+            check_input(spec, max(inputs, key=len), "a queued input")
         start_in = call.start_in if call.start_at is None else call.start_at - clock
         start = None if start_in is None else clock + _delay(start_in)
         had_input = job.has_input
@@ -269,7 +276,7 @@ class Jobs(dict[int, Job]):
         if call.state == "deleted" and self.format > 4:
             stop(self, open_rounds_of(self, job), Code.JOB_CLOSED)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:
-            self._drop_inputs(job, rounds, job.to_reopen)
+            self._drop_inputs(job, clock, rounds, job.to_reopen)
             job.state = "running"
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
@@ -283,7 +290,7 @@ class Jobs(dict[int, Job]):
         if len(job.serials) > (CLIENTS_REMEMBERED if self.format > 3 else FORMAT_3_CLIENTS):
             del job.serials[next(iter(job.serials))]
         if job.ended:
-            self._drop_inputs(job, rounds)
+            self._drop_inputs(job, clock, rounds)
         if call.still_listed and job.state == "deleted":
             self.still_listed[job.id] = listed_name(spec.team, job.name)
         for action in call.actions:
@@ -305,15 +312,15 @@ class Jobs(dict[int, Job]):
             if call.owner and queued.owners != (call.owner,):
                 job.queue[place] = disowned(queued, call.owner)
                 continue
-            label = queued.label if queued.key is None else b""
-            cost = self.held.cost_of(b"", label) - self.held.cost_of_asked(queued)
+            withdrawn = job.queue[place] = queued.withdrawn
+            cost = self.held.cost_of_asked(withdrawn) - self.held.cost_of_asked(queued)
             self._hold(job, -len(queued.input), cost)
-            job.queue[place] = Queued(b"", queued.key, label, b"", queued.input_hash, is_withdrawn=True)
-            if not label:
+            if not withdrawn.label:
                 self._free_label(job, queued, job.opened + 1 + place, freed)
                 if self.format > 3:
-                    self._remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
+                    self.remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
         self._relabel(job, freed, rounds)
+        spools.withdraw(job.spool, call)
 
     def _check_lookup(self, job: Job, call: Submit, latest: int, checked: int) -> None:
         """That what the leader found of the call's label still holds."""
@@ -343,7 +350,7 @@ class Jobs(dict[int, Job]):
             job.labels.pop(label, None)
         job.labels |= job.labels_for(remaining)
 
-    def _remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
+    def remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
         """For a repeat of a submit that its key does not lead back to."""
         if request:
             label, until = records.request_label(request), clock + records.REQUEST_MEMORY_S
@@ -359,9 +366,10 @@ class Jobs(dict[int, Job]):
         """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""
         if self.format == 1 or (self.format == 2 and job.spec.every is not None):
             return False  # as it was when the entry was written
-        return bool(job.queue) and job.state == "running"
+        return job.has_queued and job.state == "running"
 
-    def _drop_inputs(self, job: Job, rounds: Mapping[int, Round], spared: int = 0) -> None:
+    def _drop_inputs(self, job: Job, clock: float, rounds: Mapping[int, Round], spared: int = 0) -> None:
+        self.spools.drop(self, job, clock)
         self._set_standing(job, None)
         job.queue, dropped = job.queue[:spared], job.queue[spared:]
         job.had_opened = min(job.had_opened, job.opened + spared)
@@ -407,16 +415,27 @@ class Jobs(dict[int, Job]):
         limits.check_size("the request id", len(call.request), 64)
         check_input(job.spec, call.input)
 
-    def _check_queue(self, job: Job) -> None:
+    def late_work_refusal(self, job: Job) -> str:
         unretired = self.unretired[job.id]
         most_sealed = limits.SEALED_ROUNDS if self.format > 4 else FORMAT_4_SEALED_ROUNDS
         if self.format > 1 and unretired >= most_sealed and job.spec.every is None:
-            raise Overloaded(
+            return (
                 f"job {job.name!r} has {unretired:,} sealed rounds that wait for late work; "
                 "give its inputs keys, or shorten its deadline or late_window"
             )
-        if len(job.queue) >= (limits.QUEUED_INPUTS if self.format > 4 else FORMAT_4_QUEUED_INPUTS):
+        return ""
+
+    def _must_spool(self, job: Job, call: Submit, cost: int, may_spool: bool) -> bool:
+        """Raises Overloaded if its queue is full."""
+        if refusal := self.late_work_refusal(job):
+            raise Overloaded(refusal)
+        is_full = len(job.queue) >= (limits.QUEUED_INPUTS if self.format > 4 else FORMAT_4_QUEUED_INPUTS)
+        if job.spool.rows or (may_spool and (is_full or self.held.refusal(job, cost))):
+            spools.check_room(job, len(call.input))
+            return True
+        if is_full:
             raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
+        return False
 
     @staticmethod
     def _check_spec(spec: JobSpec, standing: bytes | None) -> None:

@@ -27,7 +27,16 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
-from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Entry, Open, Reuse, Skip
+from tallyhouse.rounds.replicated.entry import (
+    Answered,
+    CheckedSubmit,
+    Command,
+    Entry,
+    Open,
+    Reuse,
+    Skip,
+    Unspool,
+)
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
@@ -144,6 +153,7 @@ class Machine:
         for opening, alike in itertools.groupby(entry.opens):
             self._open(opening, len(list(alike)))
         answers = [self._command(command) for command in entry.commands]
+        self.jobs.spools.finish_entry(self.jobs)
         if entry.outage:
             self._pass_outage(entry.outage)
         if entry.shelved:
@@ -308,6 +318,8 @@ class Machine:
                 return self._submit(command)
             if isinstance(command, Reuse):
                 return self.jobs.reuse(command, self.clock)
+            if isinstance(command, Unspool):
+                return self.jobs.spools.take(self.jobs, command, self.clock)
             if isinstance(command, Answered):
                 return self.jobs.answered(command)
             if isinstance(command, ConfirmUnlisted):
@@ -360,7 +372,9 @@ class Machine:
             self._unkeyed[job.id, round_.asked.input_hash] -= 1
             if not self._unkeyed[job.id, round_.asked.input_hash]:
                 del self._unkeyed[job.id, round_.asked.input_hash]
-        job.retired, job.retired_place = max(job.retired, number), max(job.retired_place, round_.place)
+        job.retired = max(job.retired, number)
+        if round_.asked.label:  # or else no lookup can have missed it
+            job.retired_place = max(job.retired_place, round_.place)
 
     def _store_ledger(self, job: Job, round_: Round, sheet: _sheet.RoundResults) -> None:
         """Unless it would say no more than the round's detail."""

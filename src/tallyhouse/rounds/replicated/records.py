@@ -20,6 +20,7 @@ from tallyhouse.wire.history import DROP, Record
 
 OUTCOME_MEMORY_S = 150.0  # past the window for late work
 REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key
+BLOCK_KEYS = 1 << 21  # of one job, which are used again: more than a spool has rounds
 
 # A retired round's ledger: the outcomes that its own contributor list does not give.
 _LEDGER_ROW = struct.Struct("<IIQ")  # outcome, seat and worker
@@ -81,6 +82,15 @@ def kept_input_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"q", number)
 
 
+def blocks_prefix(job: int) -> bytes:
+    return job.to_bytes(4) + b"w"
+
+
+def block_key(job: int, first: int) -> bytes:
+    """Of the spooled inputs from that round."""
+    return _KEY.pack(job, b"w", first % BLOCK_KEYS)
+
+
 def pages_prefix(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"p", number)
 
@@ -129,6 +139,10 @@ def is_order(key: bytes) -> bool:
 
 def is_input(key: bytes) -> bool:
     return key[4:5] == b"i" and job_of(key) is not None
+
+
+def is_block(key: bytes) -> bool:
+    return key[4:5] == b"w" and job_of(key) is not None
 
 
 def may_replace(record: Record) -> bool:

@@ -1,15 +1,18 @@
 """A job as a backup holds it: as if no round after its last seal had opened, and with its inputs apart.
 
 A settled round stays settled. It keeps its place in the queue as a withdrawn input, which opens no round.
+A spool stays as it is, and its blocks come with the history.
 """
 
 import math
+from collections.abc import Collection
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.spooling.blocks import block_decoder, rounds_in
 from tallyhouse.rounds.replicated.stamps import Stamps
 from tallyhouse.rounds.replicated.state import Job, Queued, Saved
 from tallyhouse.wire.history import DROP, Record
@@ -45,22 +48,40 @@ def _rewound(asked: Queued) -> Queued:
     return replace(asked, input=b"", owners=(), saved=saved)
 
 
-def put_back(job: Job, inputs: dict[int, bytes]) -> None:
-    """Give a rewound job its inputs, by round key. Rounds that came after those were read are left out."""
-    count = 0
-    for key, asked in enumerate(job.queue, round_key(job.id, job.sealed + 1)):
-        if key not in inputs:
+def put_back(job: Job, inputs: dict[int, bytes], blocks: Collection[range] = ()) -> None:
+    """Give a rewound job its inputs, by round key. Rounds that came after those were read are left out.
+
+    `blocks` are the rounds of those in the backup. Any that have since left the spool need `take_from_block`.
+    """
+    count, first, last = 0, job.sealed + 1, job.sealed + len(job.queue)
+    in_blocks = {n for rounds in blocks for n in range(max(rounds.start, first), min(rounds.stop, last + 1))}
+    for number, asked in enumerate(job.queue, first):
+        if (key := round_key(job.id, number)) not in inputs and number not in in_blocks:
             break
-        asked.input = b"" if asked.is_withdrawn else inputs[key]
+        asked.input = b"" if asked.is_withdrawn else inputs.get(key, b"")
         count += 1
-    if count < len(job.queue) and job.spec.every is None:
+    end = max((rounds.stop for rounds in blocks), default=0) if count == len(job.queue) else 0
+    spooled = max(0, end - job.spool.first)
+    if (count < len(job.queue) or spooled < len(job.spool)) and job.spec.every is None:
         job.closing = False  # the close came later still
+    job.spool.keep_first(spooled)
     del job.queue[count:], job.early[count:]
     job.early_labels = {label: n for label, n in job.early_labels.items() if job.has_settled(n)}
     job.had_opened = min(job.had_opened, job.sealed + count)
     job.labels = job.labels_for(enumerate(job.queue, job.sealed + 1))
-    if job.closing and not job.queue:
+    if job.closing and not job.has_queued:
         job.state = "closed"
+
+
+def take_from_block(machine: Machine, record: Record) -> None:
+    """For the inputs that left a spool while the backup was being taken."""
+    job, rounds = machine.jobs.get(records.job_of(record.key) or 0), rounds_in(record.body)
+    if job and rounds and rounds.start <= job.sealed + len(job.queue):
+        for place, stored in enumerate(
+            block_decoder.decode(record.body).inputs, rounds.start - job.sealed - 1
+        ):
+            if 0 <= place < len(job.queue) and not job.queue[place].is_withdrawn:
+                job.queue[place].input = stored.input
 
 
 def as_restored(machine: Machine, record: Record) -> Record | None:
@@ -74,8 +95,11 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
     job = machine.jobs.get(records.job_of(subject.key) or 0)
     if job is None:
         return None
+    if records.is_block(record.key):
+        rounds = rounds_in(record.body)
+        return record if rounds and rounds[-1] in job.spool else None
     if records.is_order(record.key):
-        order = [n for n in records.order_decoder.decode(record.body) if n <= job.sealed + len(job.queue)]
+        order = [n for n in records.order_decoder.decode(record.body) if n <= job.submitted]
         return replace(record, body=encode(order))
     if (number := records.round_of(subject)) and job.has_settled(number):
         return record

@@ -13,6 +13,7 @@ from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.rounds.replicated.spooling.spool import Spool
 from tallyhouse.rounds.replicated.stamps import Stamps
 
 ERROR_SAMPLES = 3  # of one round
@@ -60,6 +61,11 @@ class Queued(Struct, array_like=True, gc=False):
         """Roughly, in a snapshot."""
         states = sum([len(each.state) for each in self.saved.values()]) if self.saved else 0
         return len(self.input) + states + (limits.META_BYTES if self.meta else 0)
+
+    @property
+    def withdrawn(self) -> "Queued":
+        label = self.label if self.key is None else b""
+        return Queued(b"", self.key, label, b"", self.input_hash, is_withdrawn=True)
 
     @property
     def bound_version(self) -> str | None:
@@ -113,6 +119,23 @@ class Job(Struct, array_like=True):
     spent: Amounts = {}
     accounts: dict[int, Account] = {}  # by worker, the oldest first
     has_kept_inputs: bool = False  # in any round
+    spool: Spool = field(default_factory=Spool)  # the inputs behind `queue`, which are on disk
+
+    @property
+    def submitted(self) -> int:
+        return self.opened + len(self.queue) + len(self.spool)
+
+    @property
+    def has_queued(self) -> bool:
+        return bool(self.queue or self.spool.rows)
+
+    def queued(self, number: int) -> Queued:
+        """Of a spooled input, it has only the owners and the version, and whether it was withdrawn."""
+        if number not in self.spool:
+            return self.queue[number - self.opened - 1]
+        if terms := self.spool.terms_of(number):
+            return Queued(b"", None, b"", owners=terms.owners, version=terms.version)
+        return Queued(b"", None, b"", is_withdrawn=True)
 
     @property
     def over_budget(self) -> str:
@@ -205,6 +228,7 @@ class Job(Struct, array_like=True):
         if self.awaited_version == UNDECIDED:
             return set()
         latest = {each.bound_version for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn}
+        latest |= {terms.version for terms in self.spool.all_terms} - {ANY_VERSION}
         return latest - {self.awaited_version}
 
     @property
@@ -219,7 +243,7 @@ class Job(Struct, array_like=True):
 
     @property
     def has_input(self) -> bool:
-        return bool(self.queue) or (self.input is not None and self.spec.every is not None)
+        return self.has_queued or (self.input is not None and self.spec.every is not None)
 
     @property
     def room(self) -> int:
@@ -227,6 +251,8 @@ class Job(Struct, array_like=True):
         most = limits.OPEN_ROUNDS + 1
         if self.spec.every is None:
             most = max(most, min(limits.SUBMITTED_ROUNDS, limits.SUBMITTED_SEATS // self.spec.fanout))
+        if self.spool.rows:
+            most = min(most, self.open_count + len(self.queue))
         return max(0, min(most - self.open_count, limits.UNSEALED_ROUNDS - (self.opened - self.sealed)))
 
     @property
@@ -251,7 +277,7 @@ class Job(Struct, array_like=True):
             shard=shard,
             spec=self.spec,
             state="closed" if state == "deleted" or self.closing else state,
-            submitted=self.opened + len(self.queue),
+            submitted=self.submitted,
             opened=self.opened,
             sealed=self.sealed,
             settled=self.settled,

@@ -1,0 +1,1 @@
+"""The part of a long queue that waits on disk."""
