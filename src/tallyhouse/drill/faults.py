@@ -110,19 +110,20 @@ class Saboteur:
         if any(isinstance(event, keys.KillNode) and event.disk == "old" for event in events):
             await self._copy_disks()
         async with asyncio.TaskGroup() as group:
-            for event in events:
-                await self._clock.until(event.at_s - AIM_S)
+            for at_s, together in itertools.groupby(events, lambda event: event.at_s):
+                await self._clock.until(at_s - AIM_S)
                 group.create_task(self._usage.sample())
                 jobs_led = await self._watch.jobs_led(
                     [name for name in self._cluster.names if name not in self._held]
                 )
-                await self._clock.until(event.at_s)
-                if isinstance(event, keys.RestartNode):
-                    group.create_task(self._restart(event))
-                    continue
-                for node in self._aim(event, jobs_led, random):
-                    self._held.add(node)
-                    group.create_task(self._strike(event, node))
+                await self._clock.until(at_s)
+                for event in together:
+                    if isinstance(event, keys.RestartNode):
+                        group.create_task(self._restart(event))
+                        continue
+                    for node in self._aim(event, jobs_led, random):
+                        self._held.add(node)
+                        group.create_task(self._strike(event, node))
         lost_majority = outages(self._faults, len(self._cluster.names))
         return Troubles(faults=self._faults, outages=lost_majority, starved=self._starved)
 
