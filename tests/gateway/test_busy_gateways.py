@@ -189,8 +189,8 @@ def test_so_does_a_machine_that_dies_before_its_hello(patience, is_awaited):
     bench.ask(1, 3)
     bench.update(patience=patience)
     bench.gateway.connections.connect(4, came := bench.now)
-    bench.run(inventories.BRIEF_S - 0.1)
+    bench.run(0.2)
     session = bench.gateway.sessions[SHARD]
     assert session._joining_since <= came
-    bench.run(0.3)
+    bench.run(0.15)
     assert (session._joining_since <= came) == is_awaited

@@ -139,7 +139,7 @@ class Server:
         sockets.is_stalling = bool(core.relays.stalled_s)
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
-        core.queued_since = sockets.queued_since(now)
+        core.queued_since = sockets.queued_since(now, core.awaited_s)
         core.unwelcomed = sockets.unwelcomed
         core.receive(reads, monotonic())
         for shard, report in core.step(now):

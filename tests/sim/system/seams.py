@@ -162,7 +162,7 @@ class Sockets:
         self._open, self._waiting, self._watcher = {}, [], None
         here().network.listen(here(), listener.port, self._accept, lambda action, *more: action(*more))
 
-    def queued_since(self, now):
+    def queued_since(self, now, awaited_s):
         return math.inf  # each poll opens every connection that waits
 
     def poll(self, now):

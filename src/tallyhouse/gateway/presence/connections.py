@@ -18,7 +18,7 @@ from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
-from tallyhouse.timers import LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
+from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
@@ -36,6 +36,11 @@ Greeting = tuple[int, int, bytes]  # a connection, and the type and payload of i
 
 _CONNECTED_AGAIN = "this worker has connected again"
 _link_hello = Decoder(LinkHello)
+
+
+def awaited_s(patience: float) -> float:
+    """For a caller that falls silent before its hello. That silence is its own: see inventories.py."""
+    return max(patience, BEAT_S) if patience <= BRIEF_S else MOST_PATIENCE_S
 
 
 class Connections:
@@ -82,12 +87,8 @@ class Connections:
         return frames
 
     def joining_since(self, now: float, patience: float = math.inf) -> float:
-        """When the first connection came that may yet bring seats. A worker waits only so long.
-
-        A stranger's silence is its own, so it is awaited as one that was welcomed is: see inventories.py.
-        """
-        awaited_s = BRIEF_S if patience <= BRIEF_S else MOST_PATIENCE_S
-        return min(self.inventories.oldest_for(patience), self._stranger_since(now - awaited_s))
+        """When the first connection came that may yet bring seats. A worker waits only so long."""
+        return min(self.inventories.oldest_for(patience), self._stranger_since(now - awaited_s(patience)))
 
     def unlisted_since(self, now: float) -> float:
         """Likewise, of those that the live count should wait for. A live one soon speaks."""

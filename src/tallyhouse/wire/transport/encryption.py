@@ -28,8 +28,9 @@ class Session(NamedTuple):
 class Handshake:
     """The server's side of one, on a non-blocking socket."""
 
-    def __init__(self, context: ssl.SSLContext, sock: socket.socket, now: float) -> None:
-        self.sock, self.began = sock, now
+    def __init__(self, context: ssl.SSLContext, sock: socket.socket, now: float, came: float) -> None:
+        self.sock, self.came = sock, came
+        self.began = self.stirred = now  # the owner keeps the second: when the caller last had sent something
         self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.tls = context.wrap_bio(self.incoming, self.outgoing, server_side=True)
 

@@ -109,7 +109,7 @@ class Sockets:
         self._bell: select.epoll | None = None
         self._watcher: Callable[[], object] | None = None
         self._open: dict[int, socket.socket] = {}
-        self._newcomers: deque[socket.socket] = deque()
+        self._newcomers: deque[tuple[socket.socket, float]] = deque()  # each came no sooner than that
         self._shaking: dict[int, Handshake] = {}
         self._backlogs: dict[int, Backlog] = {}
         self._encryption = Encryption(numbers.limit) if tls() else None
@@ -129,11 +129,17 @@ class Sockets:
         """The connections that have unsent bytes."""
         return list(self._backlogs)
 
-    def queued_since(self, now: float) -> float:
-        """When the first connection came that still waits to be accepted, or for its handshake."""
-        shaking = (each.began for each in self._shaking.values() if each.began > now - MOST_PATIENCE_S)
-        unaccepted = max(self._emptied, now - QUEUED_S) if self._emptied < self._polled else math.inf
-        return min(unaccepted, next(shaking, math.inf))
+    def queued_since(self, now: float, awaited_s: float) -> float:
+        """When the first connection came that still waits to be accepted, or for its handshake.
+
+        A handshake that has waited for its caller for `awaited_s` does not count.
+        """
+        young = (each for each in self._shaking.values() if each.began > now - MOST_PATIENCE_S)
+        came = [each.came for each in young if each.stirred > now - awaited_s]
+        came += [max(at, now - QUEUED_S) for _, at in self._newcomers]
+        if self._emptied < self._polled:
+            came.append(max(self._emptied, now - QUEUED_S))
+        return min(came, default=math.inf)
 
     def watch(self, action: Callable[[], object] | None) -> None:
         """Have the running loop call it once, when there is something to poll.
@@ -193,7 +199,8 @@ class Sockets:
 
     def close_all(self) -> None:
         self.stop_listening()
-        for sock in (*self._open.values(), *self._newcomers, *(each.sock for each in self._shaking.values())):
+        queued = (sock for sock, _ in self._newcomers)
+        for sock in (*self._open.values(), *queued, *(each.sock for each in self._shaking.values())):
             sock.close()
         if self._bell:
             asyncio.get_running_loop().remove_reader(self._bell)
@@ -268,13 +275,14 @@ class Sockets:
         ends = monotonic() + min(max(least_s, (now - self._polled) / 2), most_s)
         self._polled = now
         for connection in ready:
-            if connection in self._shaking and monotonic() < ends:
-                self._shake(connection, now)
-        is_emptied = LISTENER not in ready or self._accept(now)
+            if handshake := self._shaking.get(connection):
+                handshake.stirred = now
+                if monotonic() < ends:
+                    self._shake(connection, now)
+        if LISTENER not in ready or self._accept(now):
+            self._emptied = now
         if self._newcomers:
             self._begin(now, ends)
-        if is_emptied and not self._newcomers:
-            self._emptied = now
         while self._shaking:
             connection, oldest = next(iter(self._shaking.items()))
             if now - oldest.began <= HANDSHAKE_S:
@@ -292,15 +300,15 @@ class Sockets:
             if sock.fileno() >= self._most:
                 self._turn_away(sock, "it is near its limit on open files; raise that", now)
             elif self._encryption and _is_from_relay(sock):
-                self._newcomers.appendleft(sock)
+                self._newcomers.appendleft((sock, self._emptied))
             else:
-                self._newcomers.append(sock)
+                self._newcomers.append((sock, self._emptied))
         return False
 
     def _begin(self, now: float, ends: float) -> None:
         tls = self._tls()
         while self._newcomers and len(self._shaking) < HANDSHAKES and not (tls and monotonic() >= ends):
-            sock = self._newcomers.popleft()
+            sock, came = self._newcomers.popleft()
             if self._is_abandoned(sock) if tls else _is_closed(sock):
                 sock.close()
                 continue
@@ -309,7 +317,7 @@ class Sockets:
                 continue
             if tls:
                 _bulk.watch(self._epoll.fileno(), sock.fileno(), connection, select.EPOLLIN)
-                self._shaking[connection] = Handshake(tls, sock, now)
+                self._shaking[connection] = Handshake(tls, sock, now, max(came, now - QUEUED_S))
                 self._shake(connection, now)
             else:
                 self._welcome(connection, sock, now)
