@@ -94,6 +94,18 @@ def test_each_stats_in_a_dict_must_have_its_standard_error():
     assert len(play(bench, lambda seat: {"a": 1, "b": scores[seat], "why": "."}, Random(0))) == 8
 
 
+@pytest.mark.parametrize(("most", "paid"), [(1.42, 4), (1.41, 8), (0.81, 12)])
+def test_a_trimmed_mean_has_yuens_standard_error(most, paid):
+    scores = [-1e9, 4, 6, 99, 3, 4, 6, 7, 5, 5, 5, 5]  # the roots of 2 after four, and of 2/3 after eight
+    bench = waves_of(th.Stats(trim=0.25), th.StdErr(most))
+    assert len(play(bench, scores.__getitem__, Random(0))) == paid
+
+
+def test_one_value_that_a_trim_leaves_is_not_sure():
+    bench = waves_of(th.Stats(trim=0.4), th.StdErr(100), wave=3)
+    assert len(play(bench, float, Random(0))) == 6
+
+
 def test_a_lead_under_the_floor_of_the_waves_offered_is_not_enough():
     bench = waves_of(th.Vote(), th.Lead(1))
     assert len(play(bench, lambda seat: ABSTAIN if seat < 3 else "y", Random(0))) == 8

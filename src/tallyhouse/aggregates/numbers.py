@@ -147,6 +147,22 @@ class Stats(_Numeric, frozen=True, tag="stats"):
         return StatsResult(count, mean, std, least, most, dict(zip(self.quantiles, quantiles, strict=True)))
 
 
+class StandardError(Stats, frozen=True):
+    """That of a `Stats`' mean, for `StdErr`. No job has it as its aggregate.
+
+    It is Yuen's: each trimmed value counts as the nearest that is kept. With no trim, that is the usual one.
+    """
+
+    def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
+        ordered = _ordered(floats, ints)
+        cut = trimmed(self.trim, len(ordered))
+        if (kept := len(ordered) - 2 * cut) < 2:
+            return encode(math.inf)
+        winsorized = np.clip(ordered, ordered[cut], ordered[-1 - cut])
+        deviation = _deviation(winsorized, sum_floats(winsorized) / len(ordered))
+        return encode(deviation / math.sqrt(kept * (kept - 1) / len(ordered)))
+
+
 class Histogram(_Numeric, frozen=True, tag="histogram"):
     """Counts between rising edges. A bin holds its left edge, and the last its right edge too."""
 

@@ -7,6 +7,7 @@ from msgspec import Raw, Struct
 from msgspec.msgpack import decode
 
 from tallyhouse.aggregates import Aggregate, Fields, Stats, Vote
+from tallyhouse.aggregates.numbers import StandardError
 from tallyhouse.errors import Invalid
 
 
@@ -43,16 +44,24 @@ def check_suits(until: Until, aggregate: Aggregate) -> None:
         raise Invalid(f"until={type(until).__name__}(...) needs a {kind.__name__} in the aggregate")
 
 
+def evidence(aggregate: Aggregate) -> Aggregate:
+    """What a rule needs to know of the aggregate's values."""
+    if isinstance(aggregate, Fields):
+        return Fields({name: evidence(part) for name, part in aggregate.fields.items()})
+    if isinstance(aggregate, Stats):
+        return StandardError(aggregate.lo, aggregate.hi, (), aggregate.trim)
+    return aggregate
+
+
 def is_met(until: Until, aggregate: Aggregate, result: bytes) -> bool:
-    """`result` is as the aggregate encodes it."""
+    """`result` is as the aggregate's `evidence` encodes it."""
     leaves = _leaves(aggregate, result)
     if isinstance(until, Lead):
         counts = (
             [*part.read(own, {}).counts.values(), 0, 0] for part, own in leaves if isinstance(part, Vote)
         )
         return all(first - second >= until.votes for first, second, *_ in counts)
-    stats = (part.read(own, {}) for part, own in leaves if isinstance(part, Stats))
-    return all(each.count > 1 and each.std / math.sqrt(each.count - 1) <= until.most for each in stats)
+    return all(decode(own) <= until.most for part, own in leaves if isinstance(part, Stats))
 
 
 def _has(aggregate: Aggregate, kind: type) -> bool:

@@ -8,7 +8,7 @@ that the order in which results came cannot matter.
 from collections.abc import Generator
 
 from tallyhouse.model.seal import ClosedBy
-from tallyhouse.model.stopping import is_met
+from tallyhouse.model.stopping import evidence, is_met
 from tallyhouse.rounds.leading.closing import sealing
 from tallyhouse.rounds.leading.closing.allowance import Allowance
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
@@ -57,7 +57,7 @@ def _judge(round_: Round, runs: memoryview, new_runs: bytes) -> Generator[bytes,
     spec, pieces = round_.spec, []
     assert spec.until
     found = yield from gathering(round_.key, runs, new_runs)
-    for piece in spec.aggregate.pieces(found.values, 0):
+    for piece in evidence(spec.aggregate).pieces(found.values, 0):
         pieces.append(piece)
         yield b""
     return is_met(spec.until, spec.aggregate, b"".join(pieces))
