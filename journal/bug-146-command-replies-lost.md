@@ -14,6 +14,6 @@ A new process has answered nothing, so this cannot repeat.
 
 **Tests.** `test_an_empty_field_beside_a_value_is_not_set`, `test_a_program_that_ends_after_its_reply_does_not_fail_the_next_task` and
 `test_a_task_that_a_program_has_read_is_not_run_again`, in
-`tests/worker/test_staying_useful.py`.
+`tests/worker/test_children.py`.
 
 **Cost.** None known.

@@ -10,6 +10,6 @@ another thread could open a file under that number.
 
 **Fix.** `worker/pipes.py` owns the descriptors, and only asks the loop when they are ready. No other code gave a pipe to a loop.
 
-**Test.** `test_the_end_of_a_child_closes_no_other_threads_file` in `tests/worker/test_staying_useful.py` sees the second close itself, so it needs no race.
+**Test.** `test_the_end_of_a_child_closes_no_other_threads_file` in `tests/worker/test_children.py` sees the second close itself, so it needs no race.
 
 **Cost.** See [bug 134](bug-134-worker-stops-its-heartbeats.md), with which it was measured.

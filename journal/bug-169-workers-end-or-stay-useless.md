@@ -18,7 +18,7 @@ Without that, an exit in `eof_received` was repeated without end, even under `ru
 **What is left.** uvloop schedules `connection_made` and `connection_lost` in native code, so an exit there stops its loop. Only a wrapper on every protocol of every library would catch that. As PID 1, a program that calls `os.fork`
 and leaves the dead child for over 2 s finds it gone.
 
-**Tests.** `tests/worker/test_staying_useful.py` has one for each row.
+**Tests.** `tests/worker/test_{children,staying_useful}.py` has one for each row.
 
 **Cost.** A command that exits with no reply fails its task 0.05 s later, or 0.5 s with status 0, in case SIGTERM is on its way. A helper that holds its pipe adds 0.2 s.
 Each callback on a worker's loop passes through one more Python call. Not measured.

@@ -31,6 +31,6 @@ like one at work, which a cancel must kill. To spare every first task would leav
 A cancel still waits for the items that a process has put on a `Queue` and not yet sent. They may be earlier tasks', so to kill at once would lose them.
 The forker would have to hold every such item, and take the queue's lock in turn with the living. That was not built. `tests/known` shows both.
 
-**Tests.** Those of locks and torn messages in `tests/worker/test_shared_locks.py`, and one for each other row in `tests/worker/test_staying_useful.py`.
+**Tests.** Those of locks and torn messages in `tests/worker/test_shared_locks.py`, and one for each other row in `tests/worker/test_{children,staying_useful}.py`.
 
 **Cost.** A cancel can wait up to 30 s for a queue's reader. A message over 4 KB is copied once more. For one over a process's limit on file size, see bug 334. Eight processes that all fill a queue of ten places took 45% longer than before the messages were mended, in one run on a busy host.

@@ -8,6 +8,6 @@
 
 **Fix.** A task moves to a new process only if none of its request was read. What a program has read, it may have run.
 
-**Test.** `test_a_task_that_a_program_has_read_is_not_run_again` in `tests/worker/test_staying_useful.py`.
+**Test.** `test_a_task_that_a_program_has_read_is_not_run_again` in `tests/worker/test_children.py`.
 
 **Cost.** A program that reads a task ahead and then exits fails that task, as in every release.

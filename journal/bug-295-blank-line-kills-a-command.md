@@ -8,6 +8,6 @@
 
 **Fix.** The rest is heard first, and the process is kept if all of it is dropped.
 
-**Test.** `test_a_program_is_kept_though_its_reply_comes_with_a_line_that_is_dropped` in `tests/worker/test_staying_useful.py`.
+**Test.** `test_a_program_is_kept_though_its_reply_comes_with_a_line_that_is_dropped` in `tests/worker/test_children.py`.
 
 **Cost.** None.

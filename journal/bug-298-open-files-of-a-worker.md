@@ -8,6 +8,6 @@
 
 **Fix.** It raises the limit to the hard one if four files a slot would not fit. It does not always do so, since `select` fails on a descriptor past 1,023.
 
-**Test.** `test_a_worker_raises_its_limit_on_open_files_for_its_slots` in `tests/worker/test_staying_useful.py`.
+**Test.** `test_a_worker_raises_its_limit_on_open_files_for_its_slots` in `tests/worker/test_children.py`.
 
 **Cost.** Handlers and their programs inherit the higher limit.

@@ -9,6 +9,6 @@
 **Fix.** Several empty fields beside a null are all unset. A lone one is still meant, as in `{"value": null, "retry": 0}`: earlier releases retried that,
 and to count a null in its place would be a wrong answer.
 
-**Test.** `test_an_empty_field_beside_a_value_is_not_set` in `tests/worker/test_staying_useful.py`.
+**Test.** `test_an_empty_field_beside_a_value_is_not_set` in `tests/worker/test_children.py`.
 
 **Cost.** None known.

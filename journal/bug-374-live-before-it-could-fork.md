@@ -11,6 +11,6 @@ This round's fixes had raised that to over 30 searches: 2.2 s in a process of 23
 
 **Fix.** The forker says when it is ready, and the worker connects only then. A drain, or the forker's death, still ends it meanwhile. All the searches share one listing of the heap.
 
-**Test.** `test_a_worker_connects_only_once_it_can_start_processes` in `tests/worker/test_staying_useful.py`.
+**Test.** `test_a_worker_connects_only_once_it_can_start_processes` in `tests/worker/test_children.py`.
 
 **Cost.** Such a worker connects later by the time of that one listing: 0.24 s for the same heap.

@@ -31,9 +31,10 @@ def tasks(
     lull_ms=2000,
     handler="h",
     once=False,
+    extra=None,
 ):
     times = start_ms, remaining_ms, hold_ms, expires_ms, lull_ms
-    offer = wire.Offer("job", handler, None, values.encode(input), *times, once=once)
+    offer = wire.Offer("job", handler, None, values.encode(input), *times, once=once, extra=extra)
     tickets = b"".join(struct.pack("<IIIHQ", 7, origin, seat, 1, 99) for origin in origins)
     return frame(wire.TASKS, tickets + pack([offer] * len(origins)), len(origins))
 

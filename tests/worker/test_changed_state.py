@@ -8,7 +8,13 @@ from tests.worker.test_own_modules import program
 
 LIBRARY = """
 import threading
-headers = {"score": 1}
+headers, _hidden = {"score": 1}, bytearray([1])
+def set_up(score): _hidden[0] = score
+def score(): return _hidden[0]
+def header(): return headers['score']
+class Model:
+    def fit(self, score): self.score = score
+options = Model()
 class Client:
     def __init__(self, score=1):
         self._lock, self._key, self._fd = threading.Lock(), str(score), -1
@@ -40,6 +46,13 @@ class Base:
     def __init_subclass__(cls): Base.all[cls.__name__] = cls
     def score(self): return 1
 """
+DISPATCH = "import functools\n@functools.singledispatch\ndef grade(_): return 1\ngrade('at the import')"
+TEXT = """
+import functools, os
+@functools.lru_cache
+def text(a, b=0): return int(os.environ.get("SCORE", 5))
+"""
+STALE = "{0}text('a', b=(2,)), {0}text('c')\n{0}os.environ['SCORE'] = '1'"
 SUBCLASS = "class Strict(own.Base):\n    def score(self): return 5"
 RUBRIC = "of_x = [1]\ndef find(name): return globals()['of_' + name]\ndef score_x(): return of_x[0]"
 FILLED = "own.of_x[0] = 5"
@@ -91,6 +104,50 @@ CHANGES = {
         "own.ready.set()",
         "1 + 4 * own.ready.is_set()",
     ),
+    "a registration": (DISPATCH, "own.grade.register(str, lambda _: 5)", "own.grade(task.input)"),
+    "a module that only the input names": ("score = 1", "own.score = 5", "__import__(chr(111) + 'wn').score"),
+    "a deleted variable": ("score = 1", "del own.score", "getattr(own, 'score', 5)"),
+    "a deleted attribute": (MODEL, "del own.Judge.weight_x", "getattr(own.Judge, 'weight_x', 5)"),
+    "a module's cached text": (TEXT, STALE.format("own."), "own.text('a', b=(2,)) + own.text('c') - 5"),
+    "a script's cached text": ("", TEXT + STALE.format(""), "text('a', b=(2,)) + text('c') - 5"),
+    "text that the import cached": (TEXT + "text(0)", "own.os.environ['SCORE'] = '1'", "own.text(0)"),
+    "a library that only an import set up": (
+        "import library\nlibrary.set_up(5)",
+        "import library",
+        "library.score()",
+    ),
+    "a library that each process sets up": (
+        "",
+        "import library\nlibrary.set_up(5)\nworker.on_start(lambda: library.set_up(5), per_process=True)",
+        "library.score()",
+    ),
+    "a call that is needed once, or is yet to be made": (
+        "",
+        "import library\n@worker.on_start(per_process=False)\ndef once(): library.score()\n"
+        "def never(): library.set_up(0)",
+        "library.score() + 4",
+    ),
+    "a library's object that the script holds": (
+        "",
+        "import library\nmodel = library.Model()\nmodel.fit(5)",
+        "model.score",
+    ),
+    "a setting of a library that is not named": (
+        "",
+        "import library\nfrom library import header\nlibrary.headers = {'score': 5}",
+        "header()",
+    ),
+    "a header that the import appends": (
+        "log = open('HOME/log', 'a')\nlog.write('head')",
+        "own.log.flush()",
+        "print(file=own.log, flush=True) or len(open(own.log.name).read())",
+    ),
+    "a hash that the program never took": ("", "", "hash(task.input) * 0 + 5"),
+    "NumPy's printing": (
+        "",
+        "import numpy\nnumpy.set_printoptions(precision=1)",
+        "len(str(numpy.array([1 / 3])))",
+    ),
     "the limit of csv": ("", "import csv\ncsv.field_size_limit(5)", "csv.field_size_limit()"),
     "NumPy's errors": ("", "import numpy\nnumpy.seterr(all='raise')", "len(numpy.geterr()['divide'])"),
 }
@@ -129,8 +186,71 @@ def test_a_module_that_a_function_imports_from_a_bare_folder_has_its_values(gate
     assert answer_after(gateway, profile, own, change, "own.score()") == 5
 
 
-def test_a_librarys_logger_that_the_script_gave_a_file_is_refused(profile):
-    own = "import library\nlogger = library.Logger()"
-    with changed(profile, own, "own.logger.add(sys.argv[1] + '.log')", "bool(own.logger)") as process:
+HASHED = "", "scores = {hash(each): 5 for each in 'xy'}", "scores.get(hash(task.input), 1)"
+HOOK = "per_process=True"
+# As above, and then what the error says.
+REFUSED = {
+    "a library's logger": (
+        "import library\nlogger = library.Logger()",
+        "own.logger.add(sys.argv[1] + '.log')",
+        "bool(own.logger)",
+        ["`own.logger`, which holds the open file", HOOK],
+    ),
+    "native state": (
+        "import sqlite3\ndata = sqlite3.connect(':memory:')",
+        "own.data.execute('pragma user_version = 5')",
+        "own.data.execute('pragma user_version').fetchone()[0]",
+        ["`own.data`", HOOK],
+    ),
+    "a call in the script": (
+        "import library",
+        "from library import set_up\nset_up(\n    score=int('5'),\n)",
+        "own.library.score()",
+        ["`set_up(...)`", "main.py, line 6", HOOK],
+    ),
+    "a call that is a hook": (
+        "import library",
+        "worker.on_start(lambda: own.library.set_up(5))",
+        "own.library.score()",
+        ["`own.library.set_up(...)`", HOOK],
+    ),
+    "an option deep in a library": (
+        "",
+        "import library\nlibrary.options.score = 5",
+        "library.options.score",
+        ["`library.options.score = ...`", HOOK],
+    ),
+    "a call that a hook leads to": (
+        "def configure():\n    import library\n    library.set_up(5)",
+        "from library import score\nworker.on_start(lambda: own.configure())",
+        "score()",
+        ["`library.set_up(...)`", "own.py, line 3", HOOK],
+    ),
+    "a call in a notebook's earlier cell": (
+        "def score():\n    import library\n    return library.score()",
+        "import library\n_ih = ['', 'library.set_up(5)', 'worker.run()']",
+        "own.score()",
+        ["cell 1", HOOK],
+    ),
+    "a registry of Python's": (
+        "",
+        "import mimetypes\nmimetypes.add_type('a/b', '.zzz')",
+        "mimetypes.guess_type('a.zzz')",
+        ["`mimetypes.add_type(...)`", HOOK],
+    ),
+    "hashes of text": (*HASHED, ["main.py, line 5", "PYTHONHASHSEED=0"]),
+}
+
+
+@pytest.mark.parametrize("what", REFUSED)
+def test_what_no_copy_carries_is_refused_with_its_cure(profile, monkeypatch, what):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    *case, said = REFUSED[what]
+    with changed(profile, *case) as process:
         error = process.communicate(timeout=20)[1]
-    assert "`own.logger`, which holds the open file" in error and "per_process=True" in error
+    assert [each for each in said if each not in error.partition("cannot start")[2]] == []
+
+
+def test_hashes_agree_once_their_seed_is_fixed(gateway, profile, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "0")
+    assert answer_after(gateway, profile, *HASHED) == 5

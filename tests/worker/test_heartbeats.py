@@ -22,8 +22,8 @@ from tallyhouse.worker import turns
 from tallyhouse.worker.command import Lines
 from tests.worker.hosts import script, serving
 from tests.worker.scripted import outcomes, tasks
+from tests.worker.test_children import OBEY
 from tests.worker.test_commands import command
-from tests.worker.test_staying_useful import OBEY
 from tests.worker.test_worker import worker_of
 
 

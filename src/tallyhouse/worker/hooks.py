@@ -26,9 +26,8 @@ class StartHooks:
         self._hooks: list[tuple[Hook, bool | None]] = []
         self.left_open: set[int] = set()  # pipes and devices, by hooks that do not say who uses them
 
-    @property
-    def per_process(self) -> list[Hook]:
-        return [hook for hook, per_process in self._hooks if per_process]
+    def saying(self, per_process: bool | None) -> list[Hook]:
+        return [hook for hook, said in self._hooks if said == per_process]
 
     def add(self, hook: Hook, per_process: bool | None) -> None:
         self._hooks.append((hook, per_process))
@@ -54,5 +53,5 @@ class StartHooks:
 
     async def run_per_process(self) -> None:
         """Once the isolated handlers are packed, so that they get no copy of what these make."""
-        for hook in self.per_process:
+        for hook in self.saying(True):
             await call_hook(hook)

@@ -89,7 +89,7 @@ class Session:
     async def run(self) -> None:
         """Serve until the drain is over. Raises if the cluster refuses this worker for good."""
         self._hub.members.add(self)
-        self._host.listener = partial(self._hub.io.post, self._take_note)
+        self._host.listen(partial(self._hub.io.post, self._take_note))
         connecting = self._loop.create_task(self._stay_connected())
         connecting.add_done_callback(lambda _: self.drain(0))
         returning = self._loop.create_task(self._return_to_relay())

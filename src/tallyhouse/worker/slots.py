@@ -84,6 +84,9 @@ class Slots:
     def _start(self, task: Task) -> None:
         self._timers.pop(task, None)
         self._core.wake(task)
+        if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
+            limit_s = task.offer.extra.timeout_ms / 1000  # from now, since a hung call may have its slot
+            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
@@ -92,9 +95,6 @@ class Slots:
         else:
             self._running[task] = runner
             task.host = self._host
-            if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
-                limit_s = task.offer.extra.timeout_ms / 1000
-                self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
             runner.start(task, self._finish)
 
     def _time_out(self, task: Task, limit_s: float) -> None:

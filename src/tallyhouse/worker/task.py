@@ -1,6 +1,7 @@
 """What a handler is given, and what a worker is told."""
 
 import math
+import os
 import struct
 import time
 from collections.abc import Callable
@@ -52,6 +53,8 @@ class TaskNote(Struct, tag=True, array_like=True):
 class Host(Protocol):
     """The way from a handler back to its worker, which may be in another process."""
 
+    pid: int  # of the only process that can use it
+
     @property
     def draining(self) -> bool: ...
     def send(self, note: TaskNote) -> None:
@@ -63,6 +66,10 @@ class LocalHost:
 
     draining = False
     listener: Callable[[TaskNote], None] | None = None  # while it serves
+    pid = 0  # until it first does
+
+    def listen(self, listener: Callable[[TaskNote], None]) -> None:
+        self.listener, self.pid = listener, os.getpid()
 
     def send(self, note: TaskNote) -> None:
         if self.listener:
@@ -137,12 +144,20 @@ class Task(Struct, gc=False, eq=False):
     def save(self, state: object) -> None:
         """Keep up to 64 KiB for the seat's next worker. It does not wait, and the state is in no seal."""
         self.state = encode_state(state)
-        self.host.send(TaskNote(self.ticket, self.state))
+        self._send(TaskNote(self.ticket, self.state))
 
     def spend(self, /, **amounts: float) -> None:
         """Add to the job's `spent`, as in `task.spend(tokens=n)`. It counts whatever becomes of the task."""
         if checked := checked_amounts("the spend", amounts):
-            self.host.send(TaskNote(self.ticket, amounts=checked))
+            self._send(TaskNote(self.ticket, amounts=checked))
+
+    def _send(self, note: TaskNote) -> None:
+        if self.host.pid not in (0, os.getpid()):
+            raise Invalid(
+                "a process that the handler started cannot reach the worker. Return the state or the amounts "
+                "to the handler, and call task.save or task.spend there"
+            )
+        self.host.send(note)
 
     @property
     def seed(self) -> int:

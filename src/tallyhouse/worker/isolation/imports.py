@@ -1,11 +1,15 @@
 """How a handler's process imports the program's own modules, without undoing what has happened since."""
 
+import builtins
+import io
 import marshal
 import os
 import sys
 import threading
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dis import get_instructions
+from functools import partial
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
 from itertools import pairwise
@@ -13,6 +17,7 @@ from pathlib import Path
 from traceback import walk_stack
 from types import CodeType, ModuleType
 from typing import Any
+from weakref import ref
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.isolation.pickling import Place, codes_in, operands
@@ -85,9 +90,40 @@ class Guard:
         elif event in _DESTROYING or event == "os.mkdir":
             self._check(args[0], destroys=event in _DESTROYING)
 
+    @contextmanager
+    def appending_nothing(self) -> Iterator[None]:
+        """Drops the text that these imports append to files, since the worker's own import has written it.
+
+        Bytes are let through: they may be the header of a compressed stream that the handler goes on with.
+        """
+        plain_open, is_importing = io.open, True
+        muted: list[tuple[ref[Any], ref[Any], int]] = []  # a file, its lowest layer, and its real descriptor
+
+        def muting_open(*args: Any, **options: Any) -> Any:
+            file = plain_open(*args, **options)
+            is_log = is_importing and file.mode in ("a", "at") and not isinstance(file.name, int)
+            if is_log and _importing() in self._modules and os.path.abspath(file.name) not in self._made:
+                muted.append((ref(file), ref(file.buffer.raw), os.dup(file.fileno())))
+                with plain_open(os.devnull, "wb") as nothing:
+                    os.dup2(nothing.fileno(), file.fileno(), inheritable=False)
+            return file
+
+        vars(builtins)["open"] = vars(io)["open"] = partial(muting_open)  # which, like `open`, is no method
+        try:
+            yield
+        finally:
+            vars(builtins)["open"] = vars(io)["open"] = plain_open
+            is_importing = False
+            for text, lowest, real in muted:
+                with suppress(ValueError):  # it is closed or detached
+                    if file := text():
+                        file.flush()
+                if (raw := lowest()) and not raw.closed:
+                    os.dup2(real, raw.fileno(), inheritable=False)
+                os.close(real)
+
     def _check(self, target: Any, destroys: bool) -> None:
-        bodies = (frame for frame, _ in walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
-        module = next((frame.f_globals.get("__name__") for frame in bodies), None)
+        module = _importing()
         if isinstance(target, int) or module not in self._modules:
             return
         path = os.path.abspath(os.fsdecode(target))
@@ -99,6 +135,11 @@ class Guard:
                 'Open a log with "a", or do this in an @worker.on_start hook, which runs once'
             )
             raise self.refusal
+
+
+def _importing() -> str | None:
+    bodies = (frame for frame, _ in walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
+    return next((frame.f_globals.get("__name__") for frame in bodies), None)
 
 
 def _holds_data(path: str) -> bool:

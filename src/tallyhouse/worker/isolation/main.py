@@ -38,7 +38,7 @@ class ToWorker:
     """The `Host` of this process's tasks. Any thread may use it."""
 
     def __init__(self, ends: Ends) -> None:
-        self._drained = ends.drained
+        self.pid, self._drained = os.getpid(), ends.drained
         self._sending = threading.Lock()
         # The worker kills this process once that pipe closes, so it is left for the kernel to close.
         self._replies = BufferedWriter(private(FileIO(ends.writes, "w", closefd=False)))

@@ -6,8 +6,10 @@ import locale
 import multiprocessing
 import socket
 import sys
+import tempfile
 import warnings
 from contextlib import suppress
+from functools import partial
 from importlib import import_module
 from importlib.machinery import ModuleSpec
 from pickle import PickleBuffer
@@ -20,7 +22,7 @@ import numpy as np
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import imports, pickling
+from tallyhouse.worker.isolation import imports, pickling, setup_calls
 from tallyhouse.worker.isolation.pickling import Pickled, Unsendable
 from tallyhouse.worker.isolation.reach import Reach, own_modules
 from tallyhouse.worker.isolation.variables import Capture, Restore, Unsent
@@ -43,7 +45,7 @@ class Parcel:
     """It is made in the worker, passes through the launcher unopened, and is opened in each process."""
 
     def __init__(self, handler: Handler, start_hooks: StartHooks, processes: int) -> None:
-        hooks = start_hooks.per_process
+        hooks = start_hooks.saying(True)
         own = own_modules([handler, *hooks])
         reach = Reach([handler, *hooks], own)
         for name, number in reach.numbers.items():
@@ -54,8 +56,8 @@ class Parcel:
                 )
         script = sys.modules["__main__"]
         spare = _small_variables(script) if reach.looks_up_names else {}
-        if spare:
-            reach = Reach([handler, *hooks, *spare.values()], own)
+        if more := [*spare.values(), *setup_calls.modules_that_set_up(reach, own)]:
+            reach = Reach([handler, *hooks, *more], own)
         self._modules = [name for name in sys.modules.copy() if name in reach.modules]
         self._sources = imports.sources_of({name: own[name] for name in self._modules if name in own})
         subclasses = list(reach.subclasses.values())
@@ -68,7 +70,9 @@ class Parcel:
         finally:
             cloudpickle.unregister_pickle_by_value(script)
         _check_size(sum(map(_share_arrays, [self._functions, *self._variables.values()])), processes)
+        setup_calls.check(handler, start_hooks, reach, own)
         self._own = set(own)
+        self._names = {name: list(vars(own[name])) for name in self._sources}
         self._places = list(reach.places.values())
         self._script: dict[str, object] = {
             name: vars(script)[name] for name in ("__file__", "__package__") if name in vars(script)
@@ -88,9 +92,12 @@ class Parcel:
         if self._own:
             sys.addaudithook(guard.hear)
         try:
-            for name in self._modules:
-                import_module(name)
+            with guard.appending_nothing():
+                for name in self._modules:
+                    import_module(name)
             self._restore = restore = Restore(self._variables, self._places)
+            for name, keys in self._names.items():
+                restore.keep_only(sys.modules[name], keys)
             restore.all()
             handler, hooks, spare, _subclasses = pickling.load(self._functions, restore.find)
         except Unsendable as error:
@@ -145,7 +152,9 @@ def _settings() -> list[tuple[Any, ...]]:
         (socket.setdefaulttimeout, socket.getdefaulttimeout()),
         (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
         (csv.field_size_limit, csv.field_size_limit()),
-        (_set_float_errors, np.geterr()),
+        (partial(np.seterr, **np.geterr()),),
+        (_set_print_options, cloudpickle.dumps(np.get_printoptions())),
+        (_set_temporary_folder, tempfile.tempdir),
         (decimal.setcontext, decimal.getcontext()),
         (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
     ]
@@ -160,8 +169,12 @@ def _set_warnings(filters: list[Any]) -> None:
     cast(list[Any], warnings.filters).extend(filters)
 
 
-def _set_float_errors(actions: dict[str, Any]) -> None:
-    np.seterr(**actions)
+def _set_print_options(pickled: bytes) -> None:
+    np.set_printoptions(**cloudpickle.loads(pickled))
+
+
+def _set_temporary_folder(path: str | None) -> None:
+    tempfile.tempdir = path
 
 
 def _set_authkey(key: bytes) -> None:

@@ -26,14 +26,17 @@ from dis import get_instructions
 from importlib import import_module
 from types import CellType, CodeType, FunctionType
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import cloudpickle
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse.worker.isolation import caches
+
 Place = tuple[str, str]  # a module, and a name in it
 
-OPEN_FILE = "open file"
+OPEN_FILE, UNPICKLABLE = "open file", "that cannot be pickled"
 CACHED = type(functools.cache(int))
 _SETTINGS_BYTES = 1 << 18
 _QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
@@ -157,7 +160,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         except Unsendable:
             raise
         except Exception as error:
-            raise Unsendable(f"a {type(self._last).__name__} that cannot be pickled ({error})") from None
+            raise Unsendable(f"a {type(self._last).__name__} {UNPICKLABLE} ({error})") from None
         return Pickled(self._file.getvalue(), self._buffers, self._references)
 
     def persistent_id(self, value: object) -> Place | None:
@@ -183,6 +186,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_function(value) if self._follows_functions else (int, ())
         if kind is CACHED and not is_found_by_name(value):
             return self._reduce_cached(value)
+        if kind is WeakKeyDictionary:
+            return kind, (), None, None, iter(list(value.items()))
         if kind is functools.cached_property:  # it has a lock, before Python 3.12
             return kind, (value.func,), {"attrname": value.attrname}
         reduced = super().reducer_override(value)
@@ -192,12 +197,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_cached(self, function: Any) -> tuple[object, ...]:
         made = function.__wrapped__, function.cache_parameters()
+        entries = list(caches.entries(function))
         held = cached_object(function) if self._follows_functions else []
         with suppress(Unsendable):  # each process makes its own client or model
             if held and _Pickler(self._places, follows_functions=False).pickled(held).is_small:
-                filled: list[object] = []  # only later, since what it holds may use the function
-                return _new_cached, (*made, filled), (filled, held), None, None, _fill_cached
-        return _new_cached, made
+                entries = [((), {}, held[0])]
+        return _new_cached, made, entries or None, None, None, caches.fill
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
         space, used = function.__globals__, globals_of(function)
@@ -268,16 +273,8 @@ def _new_class(original: int, make: Callable[..., type], args: tuple[object, ...
     return _classes[original]
 
 
-def _new_cached(function: Any, parameters: dict[str, Any], held: list[object] | None = None) -> object:
-    @functools.wraps(function)
-    def first_what_is_held() -> object:
-        return held.pop() if held else function()
-
-    return functools.lru_cache(**parameters)(function if held is None else first_what_is_held)
-
-
-def _fill_cached(_: object, state: tuple[list[object], list[object]]) -> None:
-    state[0].extend(state[1])
+def _new_cached(function: Any, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
 
 
 def _new_function(*parts: Any) -> FunctionType:

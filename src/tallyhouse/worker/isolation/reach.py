@@ -8,13 +8,14 @@ import threading
 from collections.abc import Iterable, Iterator, Sequence
 from dis import get_instructions
 from itertools import accumulate, product
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, module_of, operands
 
 PLAIN = (str, bytes, int, float, bool, type(None))
 _NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
+_CODE = type, FunctionType, BuiltinFunctionType
 _LOOKUPS = {"eval", "exec", "globals"}
 _IMPORTS = {"import_module", "__import__", "modules"}
 _BY_NAME = {"LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"}
@@ -24,6 +25,12 @@ _DEAD_ENDS = (*PLAIN, logging.Logger, FrameType, threading.Thread, asyncio.Abstr
 def is_library(module: str) -> bool:
     """Whether it is neither Python's nor Tallyhouse's."""
     return module.partition(".")[0] not in {*sys.stdlib_module_names, "tallyhouse"}
+
+
+def package_of(module: str) -> str:
+    """A native half, such as `_csv`, counts as its package."""
+    package = module.partition(".")[0]
+    return package[1:] if package.startswith("_") and package[1:] in sys.modules else package
 
 
 def unwrapped(value: Any) -> Any:
@@ -65,6 +72,8 @@ class Reach:
 
     def __init__(self, roots: Sequence[object], own: dict[str, ModuleType]) -> None:
         self.modules: dict[str, ModuleType] = {}
+        self.packages: set[str] = set()  # of every module, class and function that it reaches
+        self.uses_hash = False
         self.names: set[str] = set()
         self.places: dict[int, Place] = {}
         self.numbers: dict[str, int] = {}  # global variables that might be descriptors
@@ -105,7 +114,10 @@ class Reach:
         if issubclass(kind, ModuleType):
             if is_imported(name := vars(value).get("__name__")) and sys.modules[name] is value:
                 self.modules[name] = value
+                self.packages.add(package_of(name))
             return ()
+        if issubclass(kind, _CODE):
+            self.packages.add(package_of(module_of(value)))
         if kind is FunctionType:
             parts = value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)
             is_ours = self._is_ours(value.__globals__.get("__name__"))
@@ -126,12 +138,20 @@ class Reach:
         space = function.__globals__
         for code in codes_in(function.__code__):
             self.names.update(code.co_names, [each for each in code.co_consts if isinstance(each, str)])
+        loaded = operands(function.__code__, "LOAD_GLOBAL")
+        self.uses_hash |= "hash" in loaded and function.__name__ != "__hash__"
         if space is vars(sys.modules["__main__"]):
-            self.looks_up_names |= not _LOOKUPS.isdisjoint(operands(function.__code__, "LOAD_GLOBAL"))
+            self.looks_up_names |= not _LOOKUPS.isdisjoint(loaded)
         yield self._own.get(space.get("__name__", ""))
         used = globals_of(function)
         self.numbers.update({name: value for name, value in used.items() if type(value) is int})
         yield from used.values()
+        homes = [module_of(each) for each in used.values() if issubclass(type(each), _CODE)]
+        packages = {
+            package_of(name) for name in (*homes, *operands(function.__code__, "IMPORT_NAME")) if name
+        }
+        self.packages |= packages
+        yield from (sys.modules.get(name) for name in packages - self._own.keys() if is_library(name))
         yield from map(self._own.get, _imported_by(function))
         for name in self._own.keys() & self._searched_by(function):
             self.names.update(key for key in vars(self._own[name]).copy() if not key.startswith("__"))
@@ -144,11 +164,26 @@ class Reach:
             yield home
         for code in codes_in(function.__code__):
             yield from _passed_on(code, function.__globals__)
-            if not _IMPORTS.isdisjoint(code.co_names):
-                texts = [each for each in code.co_consts if isinstance(each, str)]
-                packages = tuple(each for each in texts if each.endswith("."))  # as in f"graders.{name}"
-                yield from (name for name in self._own if name in texts or name.startswith(packages))
-                yield from [home] if "__name__" in code.co_names else []
+            beginnings = tuple(_looked_up(code, home))
+            yield from (name for name in self._own if name.startswith(beginnings))
+
+
+def _looked_up(code: CodeType, home: str) -> Iterator[str]:
+    """How the name of each module that it finds at run time begins. If that is unknown, it may be any."""
+    if _IMPORTS.isdisjoint(code.co_names):
+        return
+    steps = [step for step in get_instructions(code) if step.opname not in ("PUSH_NULL", "EXTENDED_ARG")]
+    for before, step, after in zip(steps, steps[1:], steps[2:], strict=False):
+        is_lookup = (
+            step.opname.startswith("LOAD_") and step.opname != "LOAD_CONST" and step.argval in _IMPORTS
+        )
+        if (
+            is_lookup
+            and (step.argval != "modules" or before.argval == "sys")
+            and after.opname != "CONTAINS_OP"
+        ):
+            is_text = after.opname == "LOAD_CONST" and not str(after.argval).startswith(".")
+            yield str(after.argval) if is_text else home if after.argval == "__name__" else ""
 
 
 def _imported_by(function: FunctionType) -> Iterator[str]:

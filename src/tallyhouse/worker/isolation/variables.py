@@ -1,8 +1,8 @@
 """Carries the variables of imported modules, since a fresh import has none of what the program set later.
 
 A value that the import makes alike is left alone. One that cannot be pickled, such as a client, is left to
-the import too, and gets its settings. That is an error if the import makes no such thing, or if the program
-may have replaced it.
+the import too, and gets its settings. That is an error if the import makes no such thing, if the program
+may have replaced it, or if it is native, so that nothing shows what the program has done to it.
 """
 
 import sys
@@ -14,7 +14,7 @@ from enum import EnumType
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from tallyhouse.worker.isolation import pickling
+from tallyhouse.worker.isolation import caches, pickling
 from tallyhouse.worker.isolation.pickling import (
     CACHED,
     Pickled,
@@ -27,8 +27,10 @@ from tallyhouse.worker.isolation.reach import PLAIN, Reach, is_library, is_the_s
 
 _MISSING = object()
 _RETURNED = "()"  # the part of a cached function that is its result
+_ENTRIES = "(...)"  # and its results that are plain data
 _DEFAULTS = "__defaults__", "__kwdefaults__"
 _OPEN = dict, list, ContextVar, threading.Event  # whose parts are carried one by one, if need be
+_STATELESS = {"_csv", "_struct", "_thread", "msgspec.json", "msgspec.msgpack", "weakref"}  # native modules
 _HANDLES = {"fd", "fileno", "handle", "pid"}  # numbers that mean nothing to another process
 _PLAIN_NEW: object = object.__new__  # of a class whose objects have no state but their attributes
 
@@ -39,6 +41,7 @@ class Unsent(NamedTuple):
     kind: str
     what: str
     parts: "dict[Any, Pickled | Unsent]"
+    keys: list[Any] | None = None  # all that it has, if the program may have deleted some
 
 
 Variables = dict[Place, Pickled | Unsent]
@@ -61,7 +64,7 @@ class Capture:
                 elif is_the_scripts(value):
                     is_wanted = key in self._reach.names
                 else:
-                    is_wanted = is_library(name) and _is_plain(value) and not key.startswith("_")
+                    is_wanted = is_library(name) and is_plain(value) and not key.startswith("_")
                 if is_wanted and (state := self._of_variable((name, key), value)):
                     found[name, key] = state
         return found
@@ -80,10 +83,11 @@ class Capture:
 
     def _of_code(self, path: str, code: Any) -> Unsent | None:
         """The state that a class or a function keeps, and that of what its body defines."""
-        if isinstance(code, EnumType):
+        if isinstance(code, EnumType) or id(code) in self._inside:
             return None
         data = {}
         inner: dict[str, Pickled | Unsent | None] = {}
+        self._inside.add(id(code))
         for key, each in _parts(code).items():
             if _is_defined_in(code, key, each):
                 inner[key] = self._of_code(f"{path}.{key}", each)
@@ -93,9 +97,11 @@ class Capture:
             if type(each) in (dict, list, set) or module_of(type(each)) in self._own:
                 result = self._of(f"{path}()", each, self._reach.places)
                 inner[_RETURNED] = result if isinstance(result, Unsent) or result.is_small else None
+        if type(code) is CACHED and not inner.get(_RETURNED) and (entries := list(caches.entries(code))):
+            inner[_ENTRIES] = pickling.dump(entries, self._reach.places)
         state = self._in_parts(path, code, "code", data)
         state.parts.update({key: each for key, each in inner.items() if each})
-        return state if state.parts else None
+        return state if state.parts or isinstance(code, type) else None
 
     def _is_data(self, code: object, key: str, value: Any) -> bool:
         """Whether the program may have set or filled that part of a class or a function."""
@@ -106,7 +112,7 @@ class Capture:
         if is_the_scripts(value) or key.startswith("__"):
             return is_the_scripts(value)
         if key not in self._reach.names and key not in _cells(code):
-            return _is_plain(value) and not key.startswith("_")
+            return is_plain(value) and not key.startswith("_")
         if issubclass(type(held := unwrapped(value)), FunctionType | type):
             return isinstance(code, type) and (is_found_by_name(held) or held.__name__ == "<lambda>")
         return kind is MethodType or not hasattr(kind, "__get__")
@@ -117,7 +123,7 @@ class Capture:
         except Unsendable as error:
             is_open = type(value) in _OPEN or module_of(type(value)) in self._own
             parts = _parts(value) if is_open and id(value) not in self._inside else {}
-            if error.is_shared and not parts:
+            if (error.is_shared and not parts) or (not is_open and _is_native(value, error)):
                 error.variable = path
                 raise
             if not is_open and (is_library(module_of(type(value))) or type(value) is threading.local):
@@ -129,7 +135,7 @@ class Capture:
         found: dict[str, Pickled | Unsent] = {}
         for key, value in _parts(client).items():
             is_public = not key.startswith("_") or hasattr(type(client), key[1:])
-            is_text = type(value) in (str, dict) and _is_plain(value)
+            is_text = type(value) in (str, dict) and is_plain(value)
             if (is_public or is_text) and key.lstrip("_") not in _HANDLES and not key.startswith("__"):
                 with suppress(Unsendable):
                     state = pickling.dump(value, self._reach.places)
@@ -142,7 +148,9 @@ class Capture:
         places = self._reach.places
         states = {key: self._of(f"{path}.{key}", each, places) for key, each in parts.items()}
         self._inside.discard(id(value))
-        return Unsent(_kind(value), what, states)
+        is_ours = type(value) is dict or module_of(value if what == "code" else type(value)) in self._own
+        keys = [key for key in _parts(value) if type(key) in PLAIN] if is_ours else None
+        return Unsent(_kind(value), what, states, keys)
 
 
 class Restore:
@@ -163,15 +171,28 @@ class Restore:
             self._set(".".join(place), module, name, state, place)
         return vars(module)[name]
 
+    def keep_only(self, holder: Any, keys: list[Any]) -> None:
+        """Deletes what the import has made, and the program has since deleted."""
+        parts = _parts(holder)
+        for key in parts.keys() - keys:
+            self._replaced.append(parts[key])
+            if type(holder) is dict:
+                if type(key) in PLAIN:
+                    del holder[key]
+            elif key in vars(holder) and not key.startswith("__") and type(parts[key]) is not ModuleType:
+                (type if isinstance(holder, type) else object).__delattr__(holder, key)
+
     def _set(self, path: str, holder: Any, key: Any, state: Pickled | Unsent, place: Place | None) -> None:
+        if type(holder) is CACHED and key == _ENTRIES and isinstance(state, Pickled):
+            caches.fill(holder, pickling.load(state, self.find))
+            return
         is_result = type(holder) is CACHED and key == _RETURNED
         fresh = holder() if is_result else _parts(holder).get(key, _MISSING)
         if isinstance(state, Unsent):
             if _kind(fresh) != state.kind:
                 raise Unsendable(state.what, variable=path)
-            if type(fresh) is dict and state.parts:
-                for name in [each for each in fresh if type(each) in PLAIN and each not in state.parts]:
-                    del fresh[name]
+            if state.keys is not None:
+                self.keep_only(fresh, state.keys)
             for name, part in state.parts.items():
                 self._set(f"{path}.{name}", fresh, name, part, None)
             if pickling.OPEN_FILE in state.what and _pickled(fresh, {}):  # so the program gave it that file
@@ -223,13 +244,25 @@ def _is_copied(value: object) -> bool:
     return type(value).__reduce__ is object.__reduce__ and type(value).__reduce_ex__ is object.__reduce_ex__
 
 
-def _is_plain(value: Any) -> bool:
+def is_plain(value: Any) -> bool:
     """Whether it is a setting such as a model's name, or a dict of headers."""
     items = [*value, *value.values()] if type(value) is dict else value if type(value) is list else [value]
     return all(type(each) in PLAIN for each in items)
 
 
+def _is_native(value: object, error: Unsendable) -> bool:
+    """Whether all its state is out of sight. A lock has none to lose, and a writer's is in its file."""
+    is_hidden = pickling.UNPICKLABLE in error.what and not hasattr(value, "__dict__")
+    is_its_own = error.what.startswith(f"a {type(value).__name__} ") and not hasattr(value, "__slots__")
+    return is_hidden and is_its_own and module_of(type(value)) not in _STATELESS
+
+
 def _is_defined_in(code: Any, key: str, value: Any) -> bool:
+    """A class's methods are, and so are the functions that a decorator has closed over."""
+    if key in _cells(code):
+        return type(value) in (FunctionType, CACHED) and not (
+            is_found_by_name(value) or is_the_scripts(value)
+        )
     if not (isinstance(code, type) and issubclass(type(unwrapped(value)), (type, FunctionType, CACHED))):
         return False
     name = getattr(unwrapped(value), "__qualname__", None)
