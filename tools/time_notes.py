@@ -3,6 +3,7 @@
     python tools/time_notes.py [--tasks 10000] [--bytes 4096] [--every 10] [--seconds 10] [--repeats 3]
 
 All share one shard and its gateways. It checks that the spend equals what the tasks reported.
+Give it idle cores: on full ones a shard logs up to three times less often, whatever the tasks do.
 """
 
 import argparse
@@ -11,8 +12,10 @@ import multiprocessing
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 
 import tallyhouse as th
 from tallyhouse.testing import LocalCluster
@@ -59,6 +62,12 @@ def answer_times_ms(job, seconds):
     return times
 
 
+def nodes_cpu_s():
+    fleet = {child.pid for child in multiprocessing.active_children()}
+    nodes = [each for each in psutil.Process().children(recursive=True) if each.pid not in fleet]
+    return sum(sum(each.cpu_times()[:2]) for each in nodes)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"tasks": 10_000, "bytes": 4096, "every": 10, "seconds": 10, "repeats": 3}.items():
@@ -75,13 +84,15 @@ def main():
             client.job("long", handler="long", deadline=3600, **usual),
             client.job("quick", handler="quick", deadline=2, **usual),
         )
-        for number in range(options.tasks // WORKERS):
-            long.submit(0, key=number)
+        with ThreadPoolExecutor(50) as pool:
+            list(pool.map(lambda number: long.submit(0, key=number), range(options.tasks // WORKERS)))
         time.sleep(options.every)
         for is_saving.value in [0, 1] * options.repeats:
+            before_s = nodes_cpu_s()
             p50, p99, most = np.percentile(answer_times_ms(quick, options.seconds), [50, 99, 100])
+            cores = (nodes_cpu_s() - before_s) / options.seconds
             label = "saving" if is_saving.value else "idle"
-            print(f"{label:6}  p50 {p50:5.1f}  p99 {p99:5.1f}  max {most:5.1f} ms")
+            print(f"{label:6}  p50 {p50:5.1f}  p99 {p99:5.1f}  max {most:5.1f} ms  nodes {cores:.2f} cores")
         is_saving.value = 0
         time.sleep(1)
         print(f"{long.info().opened * WORKERS:,} tasks reported {billed.value:,}; spent: {long.info().spent}")

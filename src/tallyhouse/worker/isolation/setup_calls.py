@@ -90,7 +90,7 @@ def _is_foreign(package: str) -> bool:
 
 
 def _sets_up(call: Call, reach: Reach) -> bool:
-    function = call.name.rpartition(".")[2]
+    function = call.name.removesuffix("(...)").rpartition(".")[2]
     if not call.is_dropped or call.package not in reach.packages or "seed" in function:  # see `randomness`
         return False
     return _is_foreign(call.package) or bool(_KEEPING.match(f"{call.package}.{function}"))
