@@ -66,8 +66,18 @@ gave another with no error. The guess that code keeps no state, and that a handl
 | What `getattr(module, name)`, `globals()` or `__subclasses__()` finds | A module that code passes on is reached whole. Reaching every module was not built: any unrelated queue would refuse the worker. |
 | A subclass in a registry of `__init_subclass__` | cloudpickle makes an empty class at each mention and drops it, but the hook had registered it. Each is now made once. |
 
-**What it cannot see** is most of the other 8: set-up inside a library, made by a call; native state, such as a database in memory; and the seed of `hash`.
-The manual and the upgrade steps say to use a `per_process` hook. An import that appends a header to a file does so in each process.
+**The other 8 differed in silence,** wherever a fresh import was assumed to be like the worker's. The aim now is that set-up is copied, repeated or refused. No one mechanism does that.
+
+| Option | Outcome |
+| --- | --- |
+| Run the script and its hooks again in each process | Tried on those 8: 6 right, 1 failed and 1 still wrong in silence. It also repeats all that an unguarded script does, and a notebook has no script. |
+| Send the program's modules by value | Tried likewise, with plain cloudpickle: 0 right, 5 failed and 3 still wrong in silence. It loses what an import sets up in a library. |
+| Compare libraries' state in the two processes | Not built. Their caches always differ, and native state cannot be read. |
+| Copy more, and refuse the rest | Chosen. Of the 56 programs that there now are, 48 give the fork's answer, 7 are refused with the cure, and 1 fails its task. It added code. |
+
+Deletions, cached data and the state in decorators' closures are copied. An import that sets up one of the handler's libraries is repeated, and the text that an import appends is dropped.
+A module's native object is refused. So is a call into such a library whose result the program drops, since it was made for its effect. That also refuses harmless calls, such as a download,
+until a hook says `per_process=False`. The manual lists what this reading of the code still misses.
 A Jupyter kernel works, but what its isolated handlers print goes to the kernel's own output and not to the cell.
 
 ## Logs

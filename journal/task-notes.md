@@ -70,5 +70,12 @@ shared those three cores. Spend was exact in both runs: 30,092 and 30,126.
 | Deadline of an hour, idle, at twice the load | 62, 198, 40 | 201, 218, 76 |
 | Deadline of an hour, saving, likewise | 190, 53, 52 | 213, 198, 100 |
 
-So the saves are not free for others: they add about 15 ms, which is less than one tick. The likely cause, which was not traced, is that they keep the shard busy, so that it logs on its tick.
-The spell at 200 ms spanned both conditions, and is unexplained.
+So the saves are not free for others: they add about 15 ms, which is less than one tick. The spell at 200 ms is the shard's stretch on full cores: it went once that was held at 1.
+
+Two guesses at the 15 ms were built, and neither was kept. Each ran once, on two cores of a busy host, with the stretch held at 1. The cause is still not traced.
+
+| p50 in ms, for 4 s each | Idle | Saving |
+| --- | --- | --- |
+| As it is | 43, 38, 47 | 53, 54, 63 |
+| An entry of notes alone does not put off the next entry | 51, 50, 57 | 72, 72, 60 |
+| Also, a gateway that has only notes gathers for 3 ms, not 14 | 36, 36, 47 | 53, 53, 58 |

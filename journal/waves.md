@@ -12,7 +12,8 @@ For 50 questions of 32 samples, `close="decided"` began all 1,600 calls, since a
 
 Only the last was built. It takes one more entry for each wave.
 
-A wave ends when no seat is awaited, and not at its quorum, or the quickest judges would decide. The rule is tested on the result that would be sealed, so `Lead` and `StdErr` share one path and need no counter of their own.
+A wave ends when no seat is awaited, and not at its quorum, or the quickest judges would decide. The rule is tested on the values that would be sealed, so `Lead` and `StdErr` share one path and need no counter of their own.
+`StdErr` first read the seal's deviation, which with a trim of 0.2 gave 0.108 for 20 normal values where 0.240 is true. It now takes Yuen's standard error, from the winsorized values.
 That combines the values again at each wave, within the leader's allowance for values.
 
 At first a wave tried seats again by the usual rule: only the failures past what its quorum can spare, lowest seats first. But whether a seat is needed depends on the results so far.
