@@ -73,7 +73,7 @@ gave another with no error. The guess that code keeps no state, and that a handl
 | Run the script and its hooks again in each process | Tried on those 8: 6 right, 1 failed and 1 still wrong in silence. It also repeats all that an unguarded script does, and a notebook has no script. |
 | Send the program's modules by value | Tried likewise, with plain cloudpickle: 0 right, 5 failed and 3 still wrong in silence. It loses what an import sets up in a library. |
 | Compare libraries' state in the two processes | Not built. Their caches always differ, and native state cannot be read. |
-| Copy more, and refuse the rest | Chosen. Of the 56 programs that there now are, 48 give the fork's answer, 7 are refused with the cure, and 1 fails its task. It added code. |
+| Copy more, and refuse the rest | Chosen. Of the 56 programs that there now are, 49 give the fork's answer, 6 are refused with the cure, and 1 fails its task. It added code. |
 
 Deletions, cached data and the state in decorators' closures are copied. An import that sets up one of the handler's libraries is repeated, and the text that an import appends is dropped.
 A module's native object is refused. So is a call into such a library whose result the program drops, since it was made for its effect. That also refuses harmless calls, such as a download,

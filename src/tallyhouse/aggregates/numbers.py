@@ -159,7 +159,7 @@ class StandardError(Stats, frozen=True):
         if (kept := len(ordered) - 2 * cut) < 2:
             return encode(math.inf)
         winsorized = np.clip(ordered, ordered[cut], ordered[-1 - cut])
-        deviation = _deviation(winsorized, sum_floats(winsorized) / len(ordered))
+        _, deviation = _mean_and_deviation(winsorized)
         return encode(deviation / math.sqrt(kept * (kept - 1) / len(ordered)))
 
 
