@@ -121,3 +121,19 @@ def test_a_version_is_waited_for_from_the_instant_that_its_gateways_link_goes(li
     leader.fleet.recount()
     assert leader.fleet.served(job) == ["v1"]
     assert leader.fleet.is_regathering(job, ["v2"])
+
+
+@pytest.mark.parametrize("then", ["reports", "stays silent"])
+def test_a_new_job_is_given_no_version_until_every_prompt_gateway_has_counted_its_workers(then):
+    bench = Bench()
+    bench.hire("aaa", version="v1", tags=["judge"])
+    bench.hire("bbb", version="v2", tags=["judge"])
+    bench.nodes["b"].lag()
+    bench.job(2, needs=("judge",))
+    bench.run(0.05)
+    fleet, job = bench.shards[1].leader.fleet, bench.shards[1].machine.jobs[2]
+    assert fleet.served(job) == ["v1"] and fleet.is_regathering(job, [])
+    if then == "reports":
+        bench.nodes["b"].recover()
+    bench.run(0.05 if then == "reports" else 1)
+    assert not fleet.is_regathering(job, []) and len(fleet.served(job)) == 1 + (then == "reports")

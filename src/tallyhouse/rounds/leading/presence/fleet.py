@@ -15,7 +15,7 @@ from tallyhouse.rounds.leading.starting.throttles import Throttles
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
-from tallyhouse.wire.mesh import Claim, Supply, round_key
+from tallyhouse.wire.mesh import IDLE_BEAT_S, Claim, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -89,11 +89,15 @@ class Fleet:
         return sorted(self.served(job), key=merit, reverse=True)
 
     def is_regathering(self, job: Job, graded: list[str | None]) -> bool:
-        """Whether workers may be on their way back who would change which version a call takes.
+        """Whether workers may yet be reported who would change which version a call takes.
 
         `graded` are the versions that have graded its keys, in the order in which it would take them.
         """
-        if not job.takes_inputs or not graded:
+        if not job.takes_inputs:
+            return False
+        if self._is_half_counted(job.spec.need):
+            return True
+        if not graded:
             return False
         outlook, served = self._sessions.outlook, self.served(job)
         is_blind = outlook.outage or outlook.taking_over
@@ -105,6 +109,11 @@ class Fleet:
         enough = job.spec.floor_count if self.eligible(job.spec) >= job.spec.floor_count else 1
         missing = takewhile(lambda version: version not in served, graded)
         return any(is_blind or has_lost_some or lately[version] >= enough for version in missing)
+
+    def _is_half_counted(self, need: Need) -> bool:
+        """As for a moment after its first job is created. A gateway that has gone quiet is left out."""
+        lately = max((session.heard for session in self._sessions), default=0.0) - 2 * IDLE_BEAT_S
+        return len({session.has_counted(need) for session in self._sessions if session.heard > lately}) > 1
 
     def _lately_live(self, spec: JobSpec) -> Counter[str | None]:
         """As `live_by_version`, of the last few seconds."""
