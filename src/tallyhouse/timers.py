@@ -38,6 +38,11 @@ def grace_s(patience: float) -> float:
     return min(LONGEST_GRACE_S, patience)
 
 
+def awaits_by_name(patience: float) -> bool:
+    """For a shorter patience it is enough to count the workers that have no seat, which costs much less."""
+    return patience > RECONNECT_S
+
+
 _WAYS_BACK_S = {
     "its node froze, and so has the next": GATEWAY_SILENT_S + FIRST_PAUSE_S + FIRST_PATIENCE_S,
     "its relay froze, and so have nodes": GATEWAY_SILENT_S + RELAY_PATIENCE_S + FIRST_PATIENCE_S,

@@ -89,7 +89,8 @@ class Balancer:
 
 
 @pytest.mark.slow
-def test_a_worker_does_not_wait_out_each_connection_that_leads_to_a_frozen_node(tmp_path):
+@pytest.mark.parametrize("tls", [True, False])
+def test_a_worker_does_not_wait_out_each_connection_that_leads_to_a_frozen_node(tmp_path, tls):
     async def main(cluster, block):
         profile = load_profile(cluster.profile("worker"))
         balancer = Balancer(endpoint(profile.nodes["a"], WORKER_PORT))
@@ -111,6 +112,6 @@ def test_a_worker_does_not_wait_out_each_connection_that_leads_to_a_frozen_node(
             await asyncio.wait([serving])
         assert balancer.most_stuck > 1
 
-    cluster = LocalCluster(tmp_path, tls=True, shards=1, gateways=1)
+    cluster = LocalCluster(tmp_path, tls=tls, shards=1, gateways=1)
     with cluster, contextlib.closing(free_block()) as block:
         asyncio.run(main(cluster, block))

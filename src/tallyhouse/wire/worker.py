@@ -78,6 +78,7 @@ class Welcome(Struct, kw_only=True):
     retrying: bool = True  # the node and its relays take RETRYING rows. One that leaves this out does not.
     former: dict[str, list[str]] = {}  # by name: addresses of earlier nodes, for which a profile does not win
     notes: bool = False  # the Hello asked, and the node and any relay on the way take NOTE rows
+    echoes: bool = False  # the nodes answer a BEAT that comes before the Hello, and keep the connection
 
 
 class Reject(Struct, kw_only=True):

@@ -84,7 +84,7 @@ class Dial(Struct, frozen=True):
     at: float  # not before
     patience_s: float  # from the TCP connection to the Welcome
     connect_s: float = CONNECT_S  # for TCP alone
-    race_gap_s: float | None = None  # between further connections, until one has finished its TLS handshake
+    race_gap_s: float | None = None  # between further connections, until a node has answered on one
 
 
 class Dialer:
@@ -94,7 +94,8 @@ class Dialer:
         "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
         "_patience_s", "_race_until", "_random",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
-        "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "probe_at", "profile", "relay",
+        "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "has_echoes", "probe_at", "profile",
+        "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -110,6 +111,7 @@ class Dialer:
         self.profile = profile  # node names to addresses. It wins: it may name a proxy.
         self.avoid = ""  # a node to dial only when it is asked for by name, or is the only one
         self.balancer: str | None = None  # known from the first Welcome
+        self.has_echoes = False  # see `Welcome`
         self._random = random
         self._nodes: Mapping[str, str] = {}
         self._former: Mapping[str, list[str]] = {}
@@ -138,6 +140,7 @@ class Dialer:
         if self.balancer and self.dial.node != RELAY:
             self.dial = replace(self.dial, node=welcome.node)
         self._nodes, self._former, self._is_welcomed = welcome.nodes, welcome.former, True
+        self.has_echoes = welcome.echoes
         # A profile that shares no name with the cluster has names of its own, perhaps for proxies.
         is_by_name = not self.profile.keys().isdisjoint(welcome.nodes)
         self._spares = sorted(self.profile.keys() - {*welcome.nodes, self.dial.node}) if is_by_name else []

@@ -231,7 +231,7 @@ class Session:
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
         try:
-            gap_s = dial.race_gap_s if self._tls_for(dial) else None
+            gap_s = dial.race_gap_s if self._dialer.has_echoes or self._tls_for(dial) else None
             self._connection, transport, give_up_at = await race(
                 lambda: self._open(dial, self._receive), gap_s, lambda spare: spare.transport.abort()
             )
@@ -261,6 +261,8 @@ class Session:
         give_up_at = monotonic() + patience_s
         try:
             async with asyncio.timeout(patience_s):
+                if dial.race_gap_s and self._dialer.has_echoes and not tls:
+                    await _await_echo(self._loop, sock)
                 transport, _ = await self._loop.create_connection(
                     lambda: connection, sock=sock, ssl=tls, server_hostname=dial.host if tls else None
                 )
@@ -355,6 +357,16 @@ async def connect(loop: asyncio.AbstractEventLoop, dial: Dial, tls: ssl.SSLConte
         sock.connect(dial.host)  # a Unix socket connects or fails at once
         unless_connected.pop_all()
         return sock
+
+
+async def _await_echo(loop: asyncio.AbstractEventLoop, sock: socket.socket) -> None:
+    """With no TLS handshake, this shows that the node runs. A second hello would displace the first."""
+    with ExitStack() as unless_echoed:
+        unless_echoed.enter_context(sock)
+        await loop.sock_sendall(sock, PROBE)
+        if await loop.sock_recv(sock, len(PROBE)) != PROBE:
+            raise ConnectionError("the node did not echo this worker's probe")
+        unless_echoed.pop_all()
 
 
 async def _connect_through(proxy: Proxy, loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:

@@ -59,7 +59,7 @@ class Clients:
         standing = plan.spec.every is not None and random.random() < 0.8
         first = self._standing_input() if standing else None
         await self._call(CreateJob(job=plan.id, name=f"job-{plan.id}", spec=plan.spec, input=first))
-        self.created = True
+        self.created, plan.created_at = True, self.world.clock.now
         for node in self.world.nodes:
             self._spawn(node, self._follow(node))
         self._spawn(self._node, self._follow_in_any_order(self._node))

@@ -67,9 +67,14 @@ class Evidence:
         return self._ground(worker, at, lambda gap: self.patience_ends(gap, plan.shard, plan.patience_s))
 
     def ground_against_spare(self, worker, plan, at):
-        """Why a seat that has no worker need not wait for this one, which gets only the time to come back."""
+        """Why a seat that has no worker need not wait for this one, as if it held a seat.
+
+        But one that went before the job's leader had surely counted it gets only the time to come back.
+        """
 
         def ends(gap):
+            if plan.patience_s >= 1 and self.heard_between(worker, plan.created_at, gap.start):
+                return self.patience_ends(gap, plan.shard, plan.patience_s)
             closings = [cause.at + RECONNECT_S for cause in gap.causes if cause.kind == "closed"]
             return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *closings])
 

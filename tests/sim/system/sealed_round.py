@@ -300,6 +300,7 @@ class SealedRound:
         """A fault, an election or a reconnection was so recent that patience had not long run out.
 
         One from before the round cannot have lost any of its tasks, and so is a cause for 3 s at most.
+        But a new leader cannot tell which workers a gateway had that was lost before it led.
         """
         seen, patient_since = self.seen, self.at - min(self.plan.patience_s, most_s) - LIVE_S
         since = max(patient_since, min(self.at - WAY_BACK_S - LIVE_S, seen.started_at(self.seal) - GIVE_UP_S))
@@ -319,9 +320,14 @@ class SealedRound:
         return (
             any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
+            or any(patient_since <= at <= self.at and self._followed_a_loss(at) for at in seen.elections)
             or self.evidence.may_have_been_deaf(seen.nodes, patient_since - LIVE_S, self.at)
             or not seen.calm(self.at - WAY_BACK_S - ELECTION_S, self.at)
         )
+
+    def _followed_a_loss(self, at):
+        troubles = self.seen.troubles(at - self.plan.patience_s - LIVE_S, at + ELECTION_S)
+        return any(trouble.harm != "replica" and trouble.start > 0 for trouble in troubles)
 
     def _greeted_at(self, worker, visit):
         """Its inventory ends with the values that it has yet to upload."""

@@ -123,6 +123,7 @@ class Plan:
     pauses: list[Span] = field(default_factory=list)
     accepted: dict[int, float] = field(default_factory=dict)  # by round: when its submit was answered
     stopped: dict[int, Span] = field(default_factory=dict)  # by round: from its cancel to the reply
+    created_at: float = math.inf
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it

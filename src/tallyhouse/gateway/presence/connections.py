@@ -24,7 +24,7 @@ from tallyhouse.wire.frames import check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
-from tallyhouse.wire.worker import HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
+from tallyhouse.wire.worker import BEAT, HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
@@ -232,6 +232,8 @@ class Connections:
                     payloads[connection] = payload
                 elif kind == LINK:
                     self._greet_link(connection, payload, now)
+                elif kind == BEAT:  # from a worker that is racing connections through a load balancer
+                    self._outbox.writes.append(Spans.of([(connection, frame(BEAT))]))
                 else:
                     raise ProtocolError(
                         f"expected a worker's hello, not frame type {kind}; is this the right port?"
@@ -310,6 +312,7 @@ class Connections:
     def _welcome(self, connections: list[int], now: float) -> None:
         frames = {}
         welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
+        welcome.echoes = True
         for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
             welcome.identity, welcome.worker = self._identities[connection], worker
             welcome.notes = self._roster.hellos[connection].notes

@@ -22,6 +22,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse.gateway.presence.leavers import Leavers
 from tallyhouse.gateway.presence.roster import Kind, Roster
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
@@ -82,6 +83,7 @@ class Leases:
         self.is_behind = np.zeros(size, bool)  # the same workers, and those that have been missed for longer
         self.closings: dict[int, Closing] = {}  # by lease
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
+        self.leavers = Leavers()
         self.excused_since = -math.inf  # the latest start of a grace
         self.silent_since = -math.inf  # the latest last frame of any worker that has been judged silent
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
@@ -100,6 +102,11 @@ class Leases:
     @property
     def needs_review(self) -> bool:
         return bool(self._just_closed)
+
+    @property
+    def stalled_until(self) -> float:
+        """The detector dates the frames that were read then too early."""
+        return self.excuse_until - GATEWAY_SILENT_S
 
     @property
     def is_outdated(self) -> bool:
@@ -171,9 +178,8 @@ class Leases:
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
-        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
         self.silent_since = float(
-            roster.detector.heard[silenced].max(initial=max(self.silent_since, stalled_until))
+            roster.detector.heard[silenced].max(initial=max(self.silent_since, self.stalled_until))
         )
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
@@ -219,9 +225,22 @@ class Leases:
                 self._absentees[closing.cause].append(_Absentee(until, kind, mover))
                 self.absent[closing.cause][kind] += 1
             self._forget_at.append((now + KEPT_S, lease))
+        for lease, kind, mover in closed if self.leavers.are_wanted else ():
+            self._note_leaver(self.closings[lease], kind, mover, now)
         return {lease for lease, *_ in closed}
 
+    def _note_leaver(self, closing: Closing, kind: Kind, mover: Mover, now: float) -> None:
+        """It is kept for twice the patience, whose clock may stand still meanwhile."""
+        if closing.cause is Cause.DEATH or closing.is_draining:
+            self.leavers.discard(mover.worker, kind)
+            return
+        has_hung_up = closing.is_own and closing.cause is not Cause.EXCUSED
+        kept_s = LONGEST_GRACE_S if has_hung_up else 2 * self.leavers.patience + KEPT_S
+        since = mover.due - RECONNECT_S if closing.cause is Cause.SILENCE else closing.since
+        self.leavers.add(mover.worker, kind, since, now + kept_s)
+
     def _forget_closings(self, now: float) -> None:
+        self.leavers.tidy(now)
         while self._forget_at and self._forget_at[0][0] <= now:
             del self.closings[self._forget_at.popleft()[1]]
         for cause, queue in self._absentees.items():

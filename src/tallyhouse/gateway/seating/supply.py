@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Collection, Container, Iterable
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from tallyhouse.gateway.seating.overlaps import are_several, tags_of
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import SHARED
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import MOST_POOLS, ROOM_DEPTHS, UNHEARD_SPANS_S, Claim, Supply, is_wide
+from tallyhouse.wire.mesh import AWAY, MOST_POOLS, ROOM_DEPTHS, UNHEARD_SPANS_S, Claim, Supply, is_wide
 
 FEW_NEEDS = 8  # whose supply is counted for every report; each tag of a panel is one
 RECOUNT_S = 0.0004  # between counts, for each further need
@@ -24,9 +25,12 @@ URGENT_TIMES = 30  # as often, that a wide panel is counted for each reason
 AMPLE_WORKERS = 1000  # for every need, each with a free slot,
 AMPLE_SLOTS = 16  # and with this many on average. No round can lack one before the next count,
 AMPLE_REST_S = 0.1  # which then waits this long
+NAMED_WORKERS = 256  # of one need, at most, whose ids leaders are told without asking
 DEEPEST = ROOM_DEPTHS[-1]
 # A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
 _SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
+
+_NOBODY = np.zeros(0, np.intp), np.zeros(0)
 
 # For each need: its own supply, and that of each version and each panel's tag that it allows.
 Supplies = dict[Need, dict[Need, Supply]]
@@ -146,6 +150,9 @@ def count_supply(
         np.searchsorted(UNHEARD_SPANS_S[:-1], now - roster.detector.heard[silent]) if len(silent) else silent
     )
 
+    leavers = leases.leavers
+    out_of_reach = _out_of_reach(roster, leases, able) if leavers.are_wanted else _NOBODY
+
     claims = roster.claims.strongest(now)
     claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
     soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
@@ -161,6 +168,17 @@ def count_supply(
     def unheard_of(matches: Column, closed: int) -> tuple[int, ...]:
         first, *rest = np.bincount(spans[matches[silent]], minlength=1).tolist() if len(silent) else [0]
         return (first + closed, *rest) if first or closed or rest else ()
+
+    def away_of(need: Need, matches: Column, most: float) -> bytes | None:
+        connections, times = out_of_reach
+        theirs = true_at(matches[connections]) if len(connections) else connections
+        if not leavers.are_wanted or (count := len(theirs) + leavers.count(need)) > most:
+            return None
+        if not count:
+            return b""
+        here = zip(roster.worker[connections[theirs]].tolist(), times[theirs].tolist(), strict=True)
+        gone = (each for each in leavers.named(need) if each[0] not in roster.connection_of)
+        return b"".join(AWAY.pack(*each) for each in (*here, *gone))
 
     def pools_of(need: Need, workers: Column) -> tuple[tuple[int, int, int], ...]:
         tags = tags_of(roster, [need.of(tag) for tag in need.panel])[workers]
@@ -193,22 +211,26 @@ def count_supply(
             for cause, kinds in leases.absent.items()
         }
         is_called = bool(rolls) and need.untimed.at(ANY_VERSION) in rolls
+        able_count = int(np.count_nonzero(matching_able))
+        away = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able_count)
         return Supply(
             live=int(np.count_nonzero(matching_live)),
-            able=int(np.count_nonzero(matching_able)),
+            able=able_count,
             free=int(np.count_nonzero(matching_able & has_slot)),
             unsure=int(np.count_nonzero(matches & moving)) + absent[Cause.OWN],
             room=room_of(matching_able),
             given=int(roster.given[top] @ matching_live),
             excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
             claims=claims_on(matching_able) if claims else (),
-            roll=roster.worker[top][matching_able].tobytes() if is_called else b"",
+            roll=roster.worker[top][matching_able].tobytes() if is_called or away is not None else b"",
             zones=zones_of(matching_able) if len(roster.zones) > 1 else b"",
             unheard=unheard_of(matches, absent[Cause.SILENCE]),
             stalled=int(np.count_nonzero(matching_able & stalled)),
             overdue=int(np.count_nonzero(matching_able & overdue)),
             held=held_of(matching_able) if has_held else (),
             pools=pools_of(need, matching_able) if need.panel else (),
+            away=away or b"",
+            is_unnamed=away is None,
         )
 
     def count_by_version(need: Need) -> dict[Need, Supply]:
@@ -227,6 +249,18 @@ def count_supply(
     return supplies
 
 
+def _out_of_reach(roster: Roster, leases: Leases, able: Column) -> tuple[Column, Column]:
+    """The connections whose workers are neither able nor draining, and since when."""
+    top = slice(roster.top)
+    is_draining = roster.leaving[top] & ~roster.moving[top]
+    connections = true_at((roster.worker[top] != 0) & ~(able | is_draining))
+    if not len(connections):
+        return _NOBODY
+    missed_since = leases.missed_since[connections]
+    heard = np.maximum(roster.detector.heard[connections], leases.stalled_until)
+    return connections, np.where(roster.unsure[connections], missed_since, heard)
+
+
 def _matches(roster: Roster, need: Need) -> Column:
     if not need.panel:
         return roster.matches(need)
@@ -238,6 +272,6 @@ def _versions(roster: Roster, leases: Leases, need: Need) -> list[str | None]:
     """The commonest among the workers here, and then those of workers that are reconnecting."""
     handler, teams = need.handler, (need.team, SHARED)
     here = sum((roster.versions.get((team, handler), Counter()) for team in teams), Counter()).most_common()
-    absent = (kind for kinds in leases.absent.values() for kind in kinds if kind.team in teams)
+    absent = (kind for kind in chain(*leases.absent.values(), leases.leavers.by_kind) if kind.team in teams)
     away = [version for kind in absent for name, version in kind.handlers if name == handler]
     return list(dict.fromkeys([version for version, _ in here] + away))[: limits.VERSIONS]

@@ -45,6 +45,8 @@ class Session:
     updates: int = 0  # sent,
     reports: int = 0  # and heard
     lost: bool = False
+    earlier: "Session | None" = None  # the last with its gateway that had a report, until it has one itself
+    clock_offset: float = 0.0  # see `Report`
     was_lost: bool = False  # its gateway had been given up, wrongly, just before it began
     is_stale: bool = False  # its last report said that its knowledge was old, as after a freeze
     is_prompt: bool = True
@@ -130,7 +132,7 @@ class Session:
         self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
         self.distance_s = min(self.distance_s, clock - self.caught_up_at)
         self.joining_since, self.excused_since = report.joining_since, report.excused_since
-        self.load, self.recovered = report.load, report.recovered
+        self.load, self.recovered, self.clock_offset = report.load, report.recovered, report.clock_offset
         while self.unread and self.unread[0][0] <= report.applied:
             self.unread.popleft()
         if self.unread and self.unread[0][1] < min(clock, report.known_at) - DEAF_S:

@@ -19,12 +19,13 @@ from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.bystanders import Bystanders
 from tallyhouse.rounds.leading.presence.gateways import Name, Session
 from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.missing import Missing
 from tallyhouse.rounds.leading.presence.outages import Outages
 from tallyhouse.rounds.leading.presence.outlook import LAG_S, Outlook
 from tallyhouse.rounds.leading.presence.splits import Splits
 from tallyhouse.rounds.leading.seating.seat_table import Witness
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, grace_s
+from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, awaits_by_name, grace_s
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     IDLE_SILENT_S,
@@ -32,6 +33,7 @@ from tallyhouse.wire.mesh import (
     LEAD_SILENT_S,
     UNHEARD_SPANS_S,
     Report,
+    Service,
     Survivors,
     Update,
 )
@@ -65,7 +67,9 @@ class Sessions:
         self.outlook = Outlook(-math.inf, -math.inf, taking_over=True)  # as of the last `judge`
         self.lag_s = 0.0  # by which most gateways are behind, as of then too
         self._rolls_until: dict[Need, float] = {}  # see roll_call.py
+        self.patience = math.inf  # the longest of the shard's jobs and open rounds
         self.hearing = Hearing()
+        self._missing = Missing(self, -math.inf if is_founding else clock)
         self.outages = Outages(is_founding)
         self.splits = Splits(surroundings)
         self.bystanders = Bystanders(rounds, clock)
@@ -82,6 +86,11 @@ class Sessions:
     @property
     def judged_at(self) -> float:
         return self._looked
+
+    @property
+    def service(self) -> Service:
+        gateways = sum(bool(session.reports or session.earlier) for session in self)
+        return self.outages.service._replace(gateways=gateways, missing_since=self._missing.since)
 
     @property
     def silent_s(self) -> float:
@@ -114,6 +123,7 @@ class Sessions:
             start = Update(session_id, start=list(self._rounds), needs=self.needs, survivors=self.survivors)
             session = Session(name, session_id, heard=clock, known_at=clock, caught_up_at=clock, update=start)
             old = self._named.get(name)
+            session.earlier = old and (old if old.reports else old.earlier)
             if old and _may_have_workers(old, clock):
                 session.slow_at = old.slow_at
                 session.caught_up_at, session.distance_s = old.caught_up_at, old.distance_s
@@ -128,6 +138,7 @@ class Sessions:
                 session.replaced_at = old.heard if old.replaced_at is None else old.replaced_at
                 old.lost = True  # only its route has changed, unless its first report shows otherwise
                 self._rounds.lose(old.number, clock)
+                self._missing.lose(old, clock)
             self._named[name] = session
         self._named = dict(sorted(self._named.items()))
 
@@ -164,6 +175,9 @@ class Sessions:
             self._upset(clock)
         if report.service:
             self.outages.hear(report.service)
+            self._missing.greet(session, report.service)
+        if awaits_by_name(self.patience):
+            self._missing.hear(session, report, clock)
         self.splits.hearsay.hear(report.heard_of.items())
         self._note_deafness(session, min(clock, report.cut_off_at))
         if (uneven_at := min(clock, report.uneven_at)) > clock - LONGEST_GRACE_S:
@@ -196,7 +210,14 @@ class Sessions:
         if self.outlook.greeted < self._lost_at + grace_s(patience):
             return math.inf
         unsure = sum(session.offers(need).unsure for session in self)
-        return unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
+        counted = unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
+        return max(counted, len(self.missing(need, patience) or ()))
+
+    def missing(self, need: Need, patience: float) -> set[int] | None:
+        """The ids of such workers that would still be awaited if they had seats. None if it cannot tell."""
+        if not awaits_by_name(patience):
+            return set()
+        return self._missing.workers(need, self.hearing.ran_out(patience, self.outlook.greeted))
 
     def excused(self, need: Need, wait_s: float) -> int:
         """At most so many such workers are on their way back from a gateway's or a relay's trouble."""
@@ -255,6 +276,7 @@ class Sessions:
         self.splits.judge(self, clock)
         if self.outlook.greeted > -math.inf:
             self.hearing.stop(self.outlook.greeted, min(greeted, outage_ends - LONGEST_GRACE_S))
+        self._missing.review(self.hearing.ran_out(self.patience if self.needs else 0.0, greeted), clock)
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
             greeted=greeted,
@@ -346,6 +368,7 @@ class Sessions:
         session.lost = True
         self._upset(lost_at)
         self._rounds.lose(session.number, lost_at)
+        self._missing.lose(session, lost_at)
 
 
 def _may_have_workers(session: Session, clock: float) -> bool:

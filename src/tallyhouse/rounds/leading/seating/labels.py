@@ -106,4 +106,4 @@ def forfeited(evidence: Evidence, labels: Labels) -> Bitmap:
     Those that the coordinator lost are unknown, and so stay in the base.
     """
     awaited = evidence.doubted | evidence.awaited | evidence.unclaimed | evidence.queued
-    return evidence.spent & (labels.silent | labels.unknown & ~(evidence.taken | awaited))
+    return evidence.spent & (labels.silent | labels.unknown & ~awaited)

@@ -31,6 +31,10 @@ class PartTable:
         self._table = table
         self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
 
+    @property
+    def unconfirmed(self) -> Bitmap:
+        return self._table.unconfirmed & self.seats
+
     def evidence(self, outlook: Outlook) -> Evidence:
         whole = self._table.evidence(outlook)
         fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))

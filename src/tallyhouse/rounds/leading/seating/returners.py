@@ -45,6 +45,11 @@ class Returners:
         recent = itertools.takewhile(lambda report: report.at > clock - HALF_OPEN_S, self._reports)
         return sum(len(report.workers) for report in recent)
 
+    def since(self, time: float) -> Column:
+        """The ids of those that have been reported since then."""
+        recent = itertools.takewhile(lambda report: report.at > time, self._reports)
+        return np.concatenate([np.zeros(0, "<u8"), *(report.workers for report in recent)])
+
     def introduce(self, open_round: OpenRound, results: RoundResults) -> bool:
         """Returns whether any gateway is told of a worker."""
         news: dict[Session, list[Column]] = defaultdict(list)

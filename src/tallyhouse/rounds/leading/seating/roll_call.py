@@ -5,21 +5,26 @@ and makes the seat unknown if there is none. It never deals a seat, and never ta
 
 A seat that a worker took has its witness in the gateway that stopped hearing that worker. Any other needs
 the **roll**: every gateway names its able workers, and the round owes at least as many seats as there are
-names with no receipt or failure in it, less those that gave their seats up.
+names with no receipt or failure in it, less those that gave their seats up. Workers that are still awaited
+are on the roll too: see presence/missing.py.
+
+That includes a seat whose last task was never acknowledged, if a worker that has reconnected since is among
+those names. It may be that task's worker, back without it.
 """
 
 import numpy as np
 
+from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
 from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.labels import Labels
+from tallyhouse.rounds.leading.seating.returners import Returners
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.run_rules import ROW, RUN
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import FillSeats
 
@@ -27,15 +32,26 @@ from tallyhouse.wire.mesh import FillSeats
 class RollCall:
     def __init__(self, machine: Machine, sessions: Sessions) -> None:
         self.new_runs = b""  # of the latest entry, which the machine may not have yet
+        self.returners = Returners()
         self._machine, self._sessions = machine, sessions
 
     def check(self, seating: Seating, labels: Labels) -> Labels:
         table = seating.seats
         retried = labels.failed & table.attempts.retried & ~table.failed_for_good
         untaken = labels.unoffered | (labels.silent | retried) & ~table.attempts.taken
-        kept = untaken and self._unexplained(seating, untaken, labels.owed.bit_count())
-        if not kept:
+        unconfirmed = labels.silent and labels.silent & table.unconfirmed & ~untaken
+        if unconfirmed and not len(returners := self.returners.since(seating.round.started)):
+            unconfirmed = 0
+        if not (untaken or unconfirmed):
             return labels
+        if (unanswered := self._unanswered(seating)) is None:
+            kept = untaken | unconfirmed
+        else:
+            unseated = len(unanswered) - labels.owed.bit_count()
+            kept = bitmaps.lowest(untaken, unseated)
+            if unconfirmed:
+                returned = len(np.intersect1d(unanswered, returners))
+                kept |= bitmaps.lowest(unconfirmed, min(returned, unseated - kept.bit_count()))
         return labels._replace(
             unknown=labels.unknown | kept,
             silent=labels.silent & ~kept,
@@ -57,22 +73,24 @@ class RollCall:
                 taken = list(zip(numbers.tolist(), cells["worker"][numbers].tolist(), strict=True))
                 session.next_update.fills.append(FillSeats(key, taken=taken))
 
-    def _unexplained(self, seating: Seating, seats: Bitmap, owed: int) -> Bitmap:
+    def _unanswered(self, seating: Seating) -> Column | None:
+        """The ids on the roll that the round may owe a seat. None while some may be missing from it."""
         round_, rolls = seating.round, []
         self._sessions.call_roll(seating.need, round_.due)
         for session in self._sessions:
             supply = session.offers(seating.need)
             if not session.has_counted(round_.spec.need, seating.need) or (supply.able and not supply.roll):
-                return seats
+                return None
             if session.supply.get(round_.spec.need.untimed, supply).is_outdated:
-                return seats
+                return None
             rolls.append(supply.roll)
+        need = round_.spec.need if seating.need.version == UNDECIDED else seating.need
+        if (missing := self._sessions.missing(need, round_.spec.patience_s)) is None:
+            return None
+        rolls.append(np.fromiter(missing, "<u8").tobytes())
         finished = np.frombuffer(b"".join(share.finished for share in seating.seats.shares.values()), "<u8")
         answerers = _answerers(round_.key, self._machine.sheets[round_.key], self.new_runs)
-        unanswered = np.setdiff1d(
-            np.frombuffer(b"".join(rolls), "<u8"), np.concatenate((answerers, finished))
-        )
-        return bitmaps.lowest(seats, len(unanswered) - owed)
+        return np.setdiff1d(np.frombuffer(b"".join(rolls), "<u8"), np.concatenate((answerers, finished)))
 
 
 def _answerers(key: int, results: RoundResults, new_runs: bytes) -> Column:

@@ -336,6 +336,12 @@ class SeatTable:
     def retried(self) -> Bitmap:
         return self.attempts.retried
 
+    @property
+    def unconfirmed(self) -> Bitmap:
+        """Seats that may not be dealt again, though no worker acknowledged their last tasks."""
+        seats = self._unacknowledged | self.attempts.dropped
+        return seats and seats & self.attempts.spent & ~self._ended
+
     def lacking_workers(self, labels: Labels) -> Bitmap:
         """Seats that no worker could take, or only one that is away."""
         attempts = self.attempts
