@@ -62,7 +62,7 @@ A round that only awaits workers is looked at 5 times a second, and not 50, or a
 | A last frame for each seat, or one for each gateway? | The latest on the gateway | It errs long by under a second, only while others fall silent too. One for each seat means a set for each death in a wave. |
 | Does a lost gateway stop the clock? | It holds the end of every wait for a grace | A stop would lengthen the lost gateway's own waits, and 0.2 s would become 0.4 s or more. |
 | Does loss of packets stop it for 2 s rounds? | No | A busy fleet is heard late too, and a death wave would then wait for the dead. |
-| Does a worker with no seat get patience? | For 15 s at most | Without it, a judge that holds the GIL for one input loses its waiting seat in the next. After 15 s its connection is closed, and a gateway cannot tell it from one that has moved. |
+| Does a worker with no seat get patience? | Yes, [by name](#workers-with-no-seat) | Without it, a judge that holds the GIL for one input loses its waiting seat in the next. |
 | When is an awaited seat offered again? | When what is left is under a task's time and a grace | At once would pay twice for every pause. |
 
 A drain ends its attempt at no cost, but uses up one of the 64 numbers that a ticket has room for. They cannot wrap, since news of an earlier attempt is told by its number.
@@ -100,7 +100,7 @@ finishes its TLS handshake. That is seven or more draws in time, where there wer
 12 of 12 rounds were `complete` without two or three live workers before, and none after.
 
 - Shorter waits in a row would give up handshakes that a crowded node was about to finish.
-- Without TLS only the Welcome tells a live node from a frozen one, and a second hello would displace the first at its gateway. Such a worker still needs the quick check.
+- Without TLS only the Welcome tells a live node from a frozen one, and a second hello would displace the first at its gateway. So such a worker races a BEAT, which a node echoes. That was tested through a stand-in for the balancer, and not with HAProxy.
 - A connection that merely broke starts no race, so a restarted node or balancer meets no more handshakes than before. The cost to a large fleet with no relays, when a node freezes, was not measured.
 
 ## Two reports that were seen once
@@ -134,3 +134,22 @@ Those seals were honestly `partial`. The failed run's own seal was not kept, so 
 
 Now a job that has a round open starts no other while its floor needs workers that are awaited. It covers a paused fleet and a lost gateway too. Holding a job's first round
 as well would delay the short seal that tells a user that the fleet is dead.
+
+## Workers with no seat
+
+A record of real runs had ten seals that were `complete` without a paused worker. In seven it had no seat yet, and its gateway was lost. Such workers were only counted,
+and a count cannot say that they are back, so they got a grace and no more. In three, a job's only attempt was lost on its way to that worker.
+
+Both now rest on the roll, which has every worker that is still awaited. A gateway names those that are out of its reach, and the leader keeps a lost gateway's last word.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| The whole patience after any loss or move | A job with more seats than workers would stall for up to a minute at each rebalancing. |
+| Wait until the count is what it was | A worker counts twice while it moves, and a newcomer hides one that is missing. |
+| Every leader knows every worker | That is 100,000 ids at each of the storm's failovers, for a patience of 0.2 s. |
+| **Names, if a gateway has at most 256 for the job and the patience is over 0.75 s** | Chosen. Without names, seats that lack workers wait the whole patience. |
+
+A new leader has no names from a gateway that died with the last one. Gateways carry over how many they were, and whether anyone was missing, so a plain election costs nothing.
+
+An unacknowledged last attempt stays in the base if a worker that has reconnected is on the roll with no seat. That may be another worker than the task's, which
+costs a `partial`. Keeping every such seat would have done so in each death wave.
