@@ -20,6 +20,7 @@ KINDS = (
     "slow_greeting",
     "slow_welcome",
     "two_losses",
+    "paused_at_a_loss",
 )
 SPLITS = "split", "strand"  # for clusters with more nodes than replicas
 WAKING_S = 1.7  # after a short cut, by which every connection has woken
@@ -131,6 +132,19 @@ class HearingFaults:
         if movers and not self.active:
             movers[0].on_welcome = partial(self.clock.at, 0, welcomed, movers[0])
             self._blink(node)
+
+    def fault_paused_at_a_loss(self, _):
+        """A worker is stalled when its node or its gateways are killed, and for over a grace afterwards."""
+
+        def strike(node):
+            self._finished()
+            self.random.choice([self._blink, self._restart])(node)
+
+        worker = self._victims(self._a_few)[0]
+        if worker.visit and not self.active:
+            self.active += 1
+            self._pause_workers([worker], 6.0)
+            self.clock.after(self.random.uniform(0, 1.5), strike, self.network.machines[worker.visit.node])
 
     def _blink(self, node):
         node.kill(_gateways(node))

@@ -30,6 +30,7 @@ from tests.sim.system.planted.stories import (
     BACKLOG,
     BRISK,
     CHURN,
+    COUNTED,
     IDLE,
     LONE_SEAT,
     PANEL,
@@ -169,12 +170,12 @@ def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *mo
     return begin_sealing(tending, open_round, labels, *more)
 
 
-@bug(Sessions, "unheard", QUEUE.but("worker_stalls"), WAITING)
+@bug(Sessions, "unheard", COUNTED.but("blackout", "worker_pauses"), WAITING)
 def no_seat_waits_for_a_silent_worker(*_):
     return 0
 
 
-@bug(Sessions, "excused", QUEUE.but("sent_away"), WAITING)
+@bug(Sessions, "excused", COUNTED.but("sent_away"), WAITING)
 def no_seat_waits_for_a_moving_worker(*_):
     return 0
 
@@ -182,7 +183,7 @@ def no_seat_waits_for_a_moving_worker(*_):
 @bug(
     Outlook,
     "expects_workers",
-    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.2,)).under(slow_dials),
+    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.1,), patiences_s=(0.75,)),
     WAITING,
 )
 def no_seat_waits_for_a_lost_gateways_workers(*_):
@@ -199,6 +200,11 @@ def a_task_that_was_never_acknowledged_is_not_dealt_again(hear, table, *argument
     news = hear(table, *arguments)
     table._unacknowledged = 0
     return news
+
+
+@bug(Sessions, "missing", IDLE.but("paused_at_a_loss", patiences_s=(8.0,), deadlines_s=(10.0,)), WAITING)
+def a_worker_with_no_seat_gets_only_a_grace(*_):
+    return set()
 
 
 @bug(Session, "offers", QUEUE, WAITING)
@@ -252,7 +258,7 @@ def a_drained_worker_is_awaited(end, waits, seats):
         late_policies=("refuse",),
         attempts=(1,),
     ),
-    UNKNOWN,
+    f"{UNKNOWN}|anything to wait for",
 )
 def a_closed_connection_gets_the_whole_patience(await_closed, waits, seats, since):
     waits.await_silent(seats, since)

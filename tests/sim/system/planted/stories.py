@@ -60,6 +60,8 @@ PANEL = Story(
 RELAYED = PANEL.but(relays=(3,))
 # It is busy with one job, so its seat in the other waits for it.
 QUEUE = PANEL.but(slots=(1,), jobs=(2,), periods_s=(3.0,))
+# So briefly that the leader only counts the workers that are away.
+COUNTED = QUEUE.but(patiences_s=(0.75,))
 # One slow seat is a whole round, and there are workers to spare.
 LONE_SEAT = PANEL.but(
     is_aimed=False,
