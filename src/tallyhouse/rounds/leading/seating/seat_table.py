@@ -294,6 +294,7 @@ class SeatTable:
     def calm_until(self, unknown: Bitmap, outlook: Outlook) -> float:
         """Until when these seats stay unknown unless there is news. It is past if that cannot be told."""
         awaited = self.waits.worth_waiting_for(outlook) & self.attempts.taken
+        awaited |= self.waits.reserved(outlook) & self.attempts.offered & ~self.queued
         return -math.inf if unknown & (self._verdicts.all | ~awaited) else self.waits.next_end
 
     def surplus(self) -> dict[int, Bitmap]:
