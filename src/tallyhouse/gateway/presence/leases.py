@@ -81,6 +81,7 @@ class Leases:
             size, math.inf
         )  # by connection; finite where the roster's `unsure` is set
         self.is_behind = np.zeros(size, bool)  # the same workers, and those that have been missed for longer
+        self.reached_at = np.zeros(size)  # of those that are not able: when each went out of reach
         self.closings: dict[int, Closing] = {}  # by lease
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.leavers = Leavers()
@@ -104,11 +105,6 @@ class Leases:
         return bool(self._just_closed)
 
     @property
-    def stalled_until(self) -> float:
-        """The detector dates the frames that were read then too early."""
-        return self.excuse_until - GATEWAY_SILENT_S
-
-    @property
     def is_outdated(self) -> bool:
         """Whether a worker has begun to leave since the last review."""
         return bool((self.able & self._roster.leaving[: self._roster.top]).any())
@@ -116,6 +112,7 @@ class Leases:
     def grant(self, connections: Column) -> None:
         self._serial += 1
         self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
+        self.reached_at[connections] = self._roster.detector.heard[connections]
 
     def close(self, connections: Column, cause: Cause, since: float = math.inf) -> None:
         """Call it while they are still on the roster. `since` is when their relay was lost, if it was."""
@@ -158,6 +155,7 @@ class Leases:
         is_later = unsure & (lost_since > missed_since)
         self._missed_anew.update(self.of_connection[top][is_later].tolist())
         missed_since[:] = np.where(unsure, lost_since, math.inf)
+        np.copyto(self.reached_at[top], missed_since, where=unsure)
         self.excused_since = float(missed_since.max(where=unsure, initial=self.excused_since))
 
     def review(self, now: float) -> Changes | None:
@@ -178,8 +176,10 @@ class Leases:
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
+        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
+        self.reached_at[changed] = np.maximum(roster.detector.heard[changed], stalled_until)
         self.silent_since = float(
-            roster.detector.heard[silenced].max(initial=max(self.silent_since, self.stalled_until))
+            roster.detector.heard[silenced].max(initial=max(self.silent_since, stalled_until))
         )
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}

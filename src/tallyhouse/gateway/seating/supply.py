@@ -30,8 +30,6 @@ DEEPEST = ROOM_DEPTHS[-1]
 # A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
 _SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
 
-_NOBODY = np.zeros(0, np.intp), np.zeros(0)
-
 # For each need: its own supply, and that of each version and each panel's tag that it allows.
 Supplies = dict[Need, dict[Need, Supply]]
 
@@ -151,7 +149,7 @@ def count_supply(
     )
 
     leavers = leases.leavers
-    out_of_reach = _out_of_reach(roster, leases, able) if leavers.are_wanted else _NOBODY
+    out_of_reach = _out_of_reach(roster, able) if leavers.are_wanted else None
 
     claims = roster.claims.strongest(now)
     claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
@@ -170,13 +168,14 @@ def count_supply(
         return (first + closed, *rest) if first or closed or rest else ()
 
     def away_of(need: Need, matches: Column, most: float) -> bytes | None:
-        connections, times = out_of_reach
-        theirs = true_at(matches[connections]) if len(connections) else connections
-        if not leavers.are_wanted or (count := len(theirs) + leavers.count(need)) > most:
+        if out_of_reach is None or most < 0:
+            return None
+        theirs = out_of_reach[matches[out_of_reach]] if len(out_of_reach) else out_of_reach
+        if (count := len(theirs) + leavers.count(need)) > most:
             return None
         if not count:
             return b""
-        here = zip(roster.worker[connections[theirs]].tolist(), times[theirs].tolist(), strict=True)
+        here = zip(roster.worker[theirs].tolist(), leases.reached_at[theirs].tolist(), strict=True)
         gone = (each for each in leavers.named(need) if each[0] not in roster.connection_of)
         return b"".join(AWAY.pack(*each) for each in (*here, *gone))
 
@@ -249,16 +248,11 @@ def count_supply(
     return supplies
 
 
-def _out_of_reach(roster: Roster, leases: Leases, able: Column) -> tuple[Column, Column]:
-    """The connections whose workers are neither able nor draining, and since when."""
+def _out_of_reach(roster: Roster, able: Column) -> Column:
+    """The connections whose workers are neither able nor draining."""
     top = slice(roster.top)
     is_draining = roster.leaving[top] & ~roster.moving[top]
-    connections = true_at((roster.worker[top] != 0) & ~(able | is_draining))
-    if not len(connections):
-        return _NOBODY
-    missed_since = leases.missed_since[connections]
-    heard = np.maximum(roster.detector.heard[connections], leases.stalled_until)
-    return connections, np.where(roster.unsure[connections], missed_since, heard)
+    return true_at((roster.worker[top] != 0) & ~(able | is_draining))
 
 
 def _matches(roster: Roster, need: Need) -> Column:

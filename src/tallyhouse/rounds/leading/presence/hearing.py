@@ -78,6 +78,10 @@ class Hearing:
         while upsets[0][1] < greeted - (MOST_GRACES + 1) * LONGEST_GRACE_S:
             upsets.popleft()
 
+    def has_run(self, seconds: float, since: float, greeted: float) -> bool:
+        """For so long, whatever the upsets."""
+        return self._deaf.before(greeted, seconds) >= since
+
     def ran_out(self, patience: float, greeted: float, minds_loss: bool = True) -> float:
         """Every wait of this length that began by the time returned is over."""
         grace, heard = grace_s(patience), greeted

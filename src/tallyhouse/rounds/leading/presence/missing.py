@@ -87,7 +87,13 @@ class Missing:
         if is_unnamed or self._unnamed_since > ran_out:
             return None
         supplies = ((each, each.supply.get(need, NO_SUPPLY)) for each in (*self._sessions, *lost))
-        return {worker for session, supply in supplies for worker in self._last_at(session, supply, ran_out)}
+        away = {worker for session, supply in supplies for worker in self._last_at(session, supply, ran_out)}
+        rolls = (
+            _ids(each.supply.get(need, NO_SUPPLY).roll)
+            for each in self._sessions
+            if each.opened_at is not None
+        )
+        return away and away.difference(*rolls)
 
     def _last_at(self, session: Session, supply: Supply, after: float) -> Iterator[int]:
         """Its workers that went out of reach after that time, and have not come to another gateway since."""

@@ -284,7 +284,8 @@ class Sessions:
                 session.number for session in self if session.is_stale or session.known_at < clock - LAG_S
             },
             lost_at=self._lost_at,
-            outage=greeted < outage_ends or any(s.was_lost and not s.has_told_all for s in self),
+            outage=not self.hearing.has_run(LONGEST_GRACE_S, outage_ends - LONGEST_GRACE_S, greeted)
+            or any(s.was_lost and not s.has_told_all for s in self),
             taking_over=self.takeover_ends is not None,
             has_bystanders=any(session.leeway_s for session in self),
             is_split=greeted < self.splits.split_at + LONGEST_GRACE_S,
