@@ -44,7 +44,8 @@ class Listing:
     def hear(self, census: LiveWorkers, now: float) -> None:
         """A partition's end lets through censuses that are seconds old, so their own stamps date them."""
         gap_s = census.stamp - self.census.stamp
-        self._sent = min(now, self._sent + gap_s * (1 + DRIFT))
+        drift_s = DRIFT * min(gap_s, now - self._arrived)  # a backlog gets none, or it would add up
+        self._sent = min(now, self._sent + gap_s + drift_s)
         if not self._has_flowed and abs(now - self._arrived - gap_s) < gap_s / 2:
             self._has_flowed, self._sent = True, now
         if now - self._arrived >= DESERTED_S:
