@@ -7,17 +7,21 @@ the seats that they have answered. Shards are also told how long they have been 
 
 import math
 from collections.abc import Iterable
+from itertools import chain
+from operator import attrgetter
 
 import numpy as np
 
 from tallyhouse.gateway.presence.leases import Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.seating import _holds
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import HELD_S, RESULT
 
 LOOK_S = 0.25
 SEARCH_ROUND_S = 0.0001  # between two searches of the open rounds, for each of them, which bounds the work
+LATEST_ROUNDS = 2000
 AMPLE_SLOTS = 64
 FEW_ANSWERS = 4096  # that are kept without a look at whether their rounds have sealed
 
@@ -55,26 +59,35 @@ class StuckWorkers:
         self._looked, self._done[top], self._lease[top] = now, roster.done[top], self._leases.live[top]
         is_due = sum(map(len, self._answers)) > self._sift_at * RESULT.itemsize
         if (is_due or is_held.any()) and now >= self._search_at:
-            timed = {key: each for each in rounds if now < each.due < math.inf for key in each.keys}
+            timed = [round_ for round_ in rounds if now < round_.due < math.inf]
             self._search_at = now + SEARCH_ROUND_S * len(timed)
             answers = self._sift_answers(timed) if is_due else np.frombuffer(b"".join(self._answers), RESULT)
             self._shorten(is_held, timed, answers, now)
 
-    def _sift_answers(self, timed: dict[int, Assignment]) -> Column:
+    def _sift_answers(self, timed: list[Assignment]) -> Column:
         """An idle worker's `busy_until` starts afresh, so only busy ones' answers to open rounds matter."""
         rows = np.frombuffer(b"".join(self._answers), RESULT)
         rows = rows.take(true_at(self._roster.busy_slots(rows["connection"]) > 0))
-        rows = rows.take(true_at(np.isin(rows["key"], np.fromiter(timed, "u8"))))
+        keys = chain(map(attrgetter("key"), timed), chain.from_iterable(map(attrgetter("alike"), timed)))
+        rows = rows.take(true_at(np.isin(rows["key"], np.fromiter(keys, "u8"))))
         self._answers, self._sift_at = [rows.tobytes()], max(FEW_ANSWERS, 2 * len(rows))
         return rows
 
-    def _shorten(self, is_held: Column, timed: dict[int, Assignment], answers: Column, now: float) -> None:
-        roster = self._roster
-        if not len(stuck := true_at(is_held)) or not timed:
+    def _shorten(self, is_held: Column, timed: list[Assignment], answers: Column, now: float) -> None:
+        """Workers that have very many rounds are taken to owe a seat in all but the latest of them."""
+        roster, stuck, least = self._roster, true_at(is_held), now
+        if len(stuck) and len(timed) > LATEST_ROUNDS:
+            theirs = np.sort(self._leases.of_connection[stuck])
+            timed = [timed[at] for at in _holds.find_any([each.holds.leases for each in timed], theirs)]
+        if not len(stuck) or not timed:
             roster.busy_until[stuck] = now
             return
-        keys = np.sort(np.fromiter(timed, "u8"))
-        rounds = list(map(timed.__getitem__, keys.tolist()))
+        if len(timed) > LATEST_ROUNDS:
+            timed.sort(key=attrgetter("due"))
+            timed, least = timed[-LATEST_ROUNDS:], timed[-LATEST_ROUNDS - 1].due
+        by_key = {key: each for each in timed for key in each.keys}
+        keys = np.sort(np.fromiter(by_key, "u8"))
+        rounds = list(map(by_key.__getitem__, keys.tolist()))
         dues, held = np.array([each.due for each in rounds]), [each.holds.leases for each in rounds]
         leases, places = np.concatenate(held), np.repeat(np.arange(len(held)), list(map(len, held)))
         rows = true_at(self._leases.is_open(leases) & is_held[connections_of(leases)])
@@ -83,6 +96,6 @@ class StuckWorkers:
         is_theirs = roster.worker[answers["connection"]] == answers["worker"]
         answers = answers.take(true_at(is_theirs & among(answers["key"], keys)))
         answered = np.searchsorted(keys, answers["key"]) * roster.top + answers["connection"]
-        is_owed, latest = ~np.isin(places * roster.top + connections, answered), np.full(roster.top, now)
+        is_owed, latest = ~np.isin(places * roster.top + connections, answered), np.full(roster.top, least)
         np.maximum.at(latest, connections[is_owed], dues[places[is_owed]])
         roster.busy_until[stuck] = np.minimum(roster.busy_until[stuck], latest[stuck])
