@@ -379,7 +379,9 @@ class Admission:
         ):
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
-        most = int(min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings))
+        most = int(
+            min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings(spec))
+        )
 
         def is_too_many(count: int) -> bool:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)

@@ -177,10 +177,10 @@ class Overload:
         turns, share = self._turns[spec.priority], self._periodic_share(spec)
         return not turns.take(job_id, cost_of(spec), share)
 
-    @property
-    def bulk_openings(self) -> float:
+    def bulk_openings(self, spec: JobSpec) -> float:
         """How many inputs may start without `holds_back` being asked for each."""
-        return 0 if self.is_on else self._openings
+        affordable = self._savings.get(spec.priority, 0.0) / cost_of(spec) if self.is_on else math.inf
+        return max(0.0, min(affordable, self._openings))
 
     def holds_back(self, spec: JobSpec) -> bool:
         """Whether a submitted input should stay queued."""
