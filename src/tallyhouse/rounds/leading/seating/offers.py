@@ -16,6 +16,7 @@ import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import NamedTuple
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
@@ -52,6 +53,7 @@ PATIENCE_SHARE = 0.2  # of its deadline, for which a submitted input's seats wai
 WITHDRAW_S = 0.05  # in which no idle worker is the reason for more than one seat to be withdrawn
 PASS_OVER_S = 0.2  # for which a gateway that gave seats back is dealt only as many as it is sure to fill
 DEAL_REPEATS = 17  # so that a few rounds share frames, and a burst is still spread over all gateways
+DEAL_BYTES = 256 << 10  # of such rounds' inputs
 
 Orders = list[tuple[Session, FillSeats]]
 
@@ -180,15 +182,19 @@ class Offers:
         if (last := self._last_deals.get(need)) and last.counts is shares:
             room = [last.repeats if last.waits else each.rounds_of_room(need, n) - 1 for each, n in shares]
             meta, inputs = rounds[0].asked.meta, [each.asked for each in rounds[: last.repeats + 1]]
-            fit = [len(each.input) < SMALL_INPUT_BYTES and each.meta == meta for each in inputs]
+            totals = accumulate([len(each.input) for each in inputs])
+            fit = [
+                total <= DEAL_BYTES and each.meta == meta for each, total in zip(inputs, totals, strict=True)
+            ]
             more = max(0, min(*room, [*fit, False].index(False) - 1))
             last.repeats -= more
         rounds, dealt, orders, terms = rounds[: 1 + more], {}, [], self.terms(first)
         alike = [(each.key, each.asked.key, each.asked.input) for each in rounds[1:]]
+        large_bytes = sum([size for each in rounds if (size := len(each.asked.input)) >= SMALL_INPUT_BYTES])
         for session, count in shares:
             part = dealt[session.number] = bitmaps.lowest(seats, count)
             seats, packed = seats & ~part, bitmaps.pack(part)
-            session.count_input(len(terms.input))
+            session.count_input(large_bytes)
             session.promise(need, count * len(rounds))
             orders.append((session, FillSeats(rounds[0].key, packed, terms, alike=alike)))
         return dealt, len(rounds), orders
