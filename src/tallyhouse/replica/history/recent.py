@@ -1,6 +1,6 @@
 """The last few seconds of seals, so that a reader who is a round or two behind needs no disk."""
 
-from collections import OrderedDict
+from collections import deque
 from collections.abc import Iterable
 
 from tallyhouse import limits
@@ -13,20 +13,24 @@ MOST_BYTES = 8 * limits.MIB
 
 class RecentSeals:
     def __init__(self) -> None:
-        self._seals: OrderedDict[bytes, Record] = OrderedDict()
+        self._seals: dict[bytes, Record] = {}
+        self._added: deque[tuple[dict[bytes, Record], int]] = deque()  # together, with their bytes
         self._bytes = 0
 
     def add(self, new: list[Record]) -> None:
-        for record in new:
-            if record.key[4:5] == b"s" and records.is_seal(record.key) and record.key not in self._seals:
-                self._seals[record.key] = record
-                self._bytes += len(record.body)
+        """They are forgotten together too."""
+        if seals := {each.key: each for each in new if each.key[4:5] == b"s"}:
+            self._added.append((seals, size := sum([len(each.body) for each in seals.values()])))
+            self._seals |= seals
+            self._bytes += size
         while len(self._seals) > MOST_SEALS or self._bytes > MOST_BYTES:
-            self._bytes -= len(self._seals.popitem(last=False)[1].body)
+            seals, size = self._added.popleft()
+            self._bytes -= size
+            for key in seals:
+                self._seals.pop(key, None)
 
     def clear(self) -> None:
-        self._seals.clear()
-        self._bytes = 0
+        self._seals, self._added, self._bytes = {}, deque(), 0
 
     def read(self, job: int, numbers: Iterable[int], max_bytes: int, clock: float) -> list[bytes]:
         """These rounds' seals, as far as they are here and fit. The first always fits."""

@@ -17,6 +17,7 @@ import itertools
 import math
 import zlib
 from collections import Counter
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -158,8 +159,7 @@ class Machine:
             self._pass_outage(entry.outage)
         if entry.shelved:
             self._shelve(entry.shelved)
-        while self.retiring and self.retiring[0][0] < self.clock:
-            self._retire(heapq.heappop(self.retiring)[1])
+        self._retire_due()
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         return answers
 
@@ -349,32 +349,51 @@ class Machine:
                 at += (self.rounds[key].spec.fanout + FREED_ROUND_SEATS) / FREED_SEATS_PER_S
         heapq.heapify(self.retiring)
 
-    def _retire(self, key: int) -> None:
-        job = self.jobs[key >> 32]
-        if (round_ := self.rounds.get(key)) is None:
-            self._forget(job)
-            return
-        is_early = round_.is_reviewed and self.clock <= round_.expires and job.state != "deleted"
-        if is_early and not is_filled(self.sheets[key]):
-            heapq.heappush(self.retiring, (round_.expires, key))
-            return
-        del self.rounds[key]
-        sheet, number = self.sheets.pop(key), key & 0xFFFFFFFF
-        if not round_.is_whole or sheet.others or job.state == "deleted" or self.clock >= round_.expires:
-            self._store_ledger(job, round_, sheet)
-        self.jobs.seats_held -= round_.spec.fanout
-        self.jobs.seats[job.id] -= round_.spec.fanout
-        self.jobs.unretired[job.id] -= 1
-        latest, _ = job.labels.get(round_.asked.label, (0, b""))
-        if latest == number:
-            del job.labels[round_.asked.label]
-        if round_.asked.key is None:
-            self._unkeyed[job.id, round_.asked.input_hash] -= 1
-            if not self._unkeyed[job.id, round_.asked.input_hash]:
-                del self._unkeyed[job.id, round_.asked.input_hash]
-        job.retired = max(job.retired, number)
-        if round_.asked.label:  # or else no lookup can have missed it
-            job.retired_place = max(job.retired_place, round_.place)
+    def _retire_due(self) -> None:
+        retiring, clock, keys = self.retiring, self.clock, []
+        while retiring and retiring[0][0] < clock:
+            keys.append(heapq.heappop(retiring)[1])
+        for job_id, theirs in itertools.groupby(keys, job_of):
+            self._retire(self.jobs[job_id], theirs)
+
+    def _retire(self, job: Job, keys: Iterable[int]) -> None:
+        clock, labels, is_deleted = self.clock, job.labels, job.state == "deleted"
+        gone: list[Round] = []
+        for key in keys:
+            if (round_ := self.rounds.get(key)) is None:
+                self._count_retired(job, gone)
+                self._forget(job)
+                continue
+            if (
+                round_.is_reviewed
+                and clock <= round_.expires
+                and not (is_deleted or is_filled(self.sheets[key]))
+            ):
+                heapq.heappush(self.retiring, (round_.expires, key))
+                continue
+            del self.rounds[key]
+            sheet, asked = self.sheets.pop(key), round_.asked
+            if not round_.is_whole or sheet.others or is_deleted or clock >= round_.expires:
+                self._store_ledger(job, round_, sheet)
+            if (latest := labels.get(asked.label)) and latest[0] == key & 0xFFFFFFFF:
+                del labels[asked.label]
+            if asked.key is None:
+                self._unkeyed[job.id, asked.input_hash] -= 1
+                if not self._unkeyed[job.id, asked.input_hash]:
+                    del self._unkeyed[job.id, asked.input_hash]
+            gone.append(round_)
+        self._count_retired(job, gone)
+
+    def _count_retired(self, job: Job, rounds: list[Round]) -> None:
+        """Empties the list. No lookup can have missed a round that has no label."""
+        if rounds:
+            seats = sum([each.spec.fanout for each in rounds])
+            self.jobs.seats_held -= seats
+            self.jobs.seats[job.id] -= seats
+            self.jobs.unretired[job.id] -= len(rounds)
+            job.retired = max(job.retired, max([each.key for each in rounds]) & 0xFFFFFFFF)
+            job.retired_place = max([job.retired_place, *(each.place for each in rounds if each.asked.label)])
+            rounds.clear()
 
     def _store_ledger(self, job: Job, round_: Round, sheet: _sheet.RoundResults) -> None:
         """Unless it would say no more than the round's detail."""
