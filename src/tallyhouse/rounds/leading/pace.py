@@ -3,6 +3,9 @@
 Left to themselves, results wait twice: for a gateway's next report, then for the next entry. So a busy
 shard names a tick at which gateways report, and logs as soon as they have. All shards pick the same ticks,
 so that one look at a gateway's sockets serves them all.
+
+A shard whose rounds all take many seconds, and whose entries hold little, is **leisurely**: it takes every
+other tick.
 """
 
 import math
@@ -10,8 +13,9 @@ from collections.abc import Iterable
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.wire.mesh import TICK_S, TICK_SLACK_S, job_of
+from tallyhouse.wire.mesh import LEAD_BEAT_S, TICK_S, TICK_SLACK_S, job_of
 
 PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
@@ -20,6 +24,8 @@ RESPITE_S = 1.0  # so there are none for this long
 OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
 FIRST_S = 0.3  # of a term, in which rounds and calls are late already,
 FIRST_PACE_S = 0.006  # so entries are at most this far apart
+LEISURELY_S = 3.0  # that each round has taken, of those sealed in as long,
+LIGHT_ROUNDS = 100  # if no entry has submitted or opened more than these
 
 
 class Pacer:
@@ -30,7 +36,8 @@ class Pacer:
         self._slowest = math.inf
         self._awaited: set[int] = set()
         self._misses, self._respite_ends = 0, -math.inf
-        self._led_at = clock
+        self._led_at = self._hasty_at = clock
+        self._slow_seal_at, self._tick_s = -math.inf, TICK_S
 
     def suit(self, specs: list[JobSpec]) -> None:
         spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
@@ -50,6 +57,13 @@ class Pacer:
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
         return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
 
+    def note_work(self, entry: Entry) -> None:
+        is_heavy = max(len(entry.commands), len(entry.opens)) > LIGHT_ROUNDS
+        if is_heavy or any([seal.elapsed < LEISURELY_S for seal in entry.seals]):
+            self._hasty_at = entry.clock
+        elif entry.seals:
+            self._slow_seal_at = entry.clock
+
     def found_nothing(self, clock: float) -> None:
         self.next_entry, self.tick = clock + self._gap_s(self.pace(clock), clock) / 2, None
 
@@ -60,14 +74,16 @@ class Pacer:
         if self._misses >= MISSES:
             self._respite_ends = clock + RESPITE_S
         if self._awaited and pace == PACE_S and self._slowest >= TICK_S and clock >= self._respite_ends:
-            soonest = clock + TICK_S / 4
-            self.tick = soonest + (self._surroundings.phase - soonest) % TICK_S
+            is_leisurely = self._hasty_at < clock - LEISURELY_S < self._slow_seal_at
+            soonest, self._tick_s = clock + TICK_S / 4, 2 * TICK_S if is_leisurely else TICK_S
+            self.tick = soonest + (self._surroundings.phase - soonest) % self._tick_s
             self.next_entry = self.tick + STRAGGLER_S
         else:
             self.next_entry, self.tick = clock + self._gap_s(pace, clock), None
 
     def heard(self, session: int, clock: float) -> None:
-        if self.tick is not None and clock >= self.tick - 2 * TICK_SLACK_S:
+        early_s = 2 * TICK_SLACK_S + max(0.0, self._tick_s - LEAD_BEAT_S)  # no gateway waits over a beat
+        if self.tick is not None and clock >= self.tick - early_s:
             self._awaited.discard(session)
             if not self._awaited:
                 self.next_entry = min(self.next_entry, clock)
