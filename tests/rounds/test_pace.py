@@ -1,9 +1,11 @@
+from types import SimpleNamespace
+
 import pytest
 
 from tallyhouse.rounds.leading.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import TICK_S
-from tests.rounds.bench import Bench
+from tests.rounds.bench import Bench, spec_of
 
 
 def pacer_of(rounds, phase=0.0, **fields):
@@ -34,6 +36,25 @@ def test_ticks_stop_for_a_while_when_reports_keep_missing_them():
     assert pacer.tick is None
     pacer.proposed([1], pacer.next_entry + RESPITE_S)
     assert pacer.tick
+
+
+@pytest.mark.parametrize(("elapsed", "opens", "ticks"), [(20.0, 5, 2), (1.0, 5, 1), (20.0, 500, 1)])
+def test_a_shard_with_few_and_slow_rounds_takes_every_other_tick(elapsed, opens, ticks):
+    pacer = pacer_of(5)
+    pacer.note_work(
+        SimpleNamespace(clock=9.0, commands=[], opens=[0] * opens, seals=[SimpleNamespace(elapsed=elapsed)])
+    )
+    pacer.proposed([1], 9.0)
+    pacer.proposed([1], last := pacer.tick)
+    assert pacer.tick - last == pytest.approx(ticks * TICK_S)
+
+
+def test_frequent_rounds_have_ticks_if_they_are_slow():
+    pacer = pacer_of(5)
+    for deadline, has_ticks in (45, True), (1, False):
+        pacer.suit([spec_of(every=0.2, deadline=deadline)])
+        pacer.proposed([1], 1.0)
+        assert bool(pacer.tick) == has_ticks
 
 
 def test_shards_with_different_clocks_pick_the_same_ticks():
