@@ -74,7 +74,7 @@ class StoredShard(Shard):
             self._followed = self.machine.cuts
             self.archive.follow(self.machine.cuts, self.machine.seq)
         if self.machine.records:
-            self.needs_purge |= any([each.drops_a_job for each in self.machine.records if not each.body])
+            self.needs_purge |= any(each.drops_a_job for each in self.machine.records if not each.body)
             self.archive.add(self.machine.records)
             self.recent.add(self.machine.records)
             self.machine.records = []

@@ -59,7 +59,7 @@ class Pacer:
 
     def note_work(self, entry: Entry) -> None:
         is_heavy = max(len(entry.commands), len(entry.opens)) > LIGHT_ROUNDS
-        if is_heavy or any([seal.elapsed < LEISURELY_S for seal in entry.seals]):
+        if is_heavy or any(seal.elapsed < LEISURELY_S for seal in entry.seals):
             self._hasty_at = entry.clock
         elif entry.seals:
             self._slow_seal_at = entry.clock

@@ -1,0 +1,58 @@
+"""Clients' commands that wait for an entry, and how many of them one entry takes."""
+
+from collections import Counter, deque
+from collections.abc import Callable
+
+from msgspec.msgpack import encode
+
+from tallyhouse.rounds.leading.presence.fleet import Fleet
+from tallyhouse.rounds.leading.starting.admission import Admission
+from tallyhouse.rounds.leading.tending import ENTRY_BYTES
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.machine import Answer
+from tallyhouse.wire.calls import ChangeJob, CreateJob
+
+ENTRY_COMMANDS = 2000
+OPENS_AT_ONCE = 16  # of one job, in the entry that submits them
+ROUND_WEIGHT = 100  # bytes that a change counts as, for each round of its job that it may have to go through
+SUBMIT_BYTES = 200  # besides its input and key
+
+Change = CreateJob | ChangeJob
+Reply = Callable[[Answer | None], None]
+
+
+class Commands(deque[tuple[Command, Reply]]):
+    def take(self, entry: Entry, jobs: Jobs, fleet: Fleet, admission: Admission) -> list[Reply]:
+        """Moves the first of them into the entry, and returns their replies."""
+        size, replies = 0, []
+        passed: set[int] = set()  # jobs that have been changed, or whose further inputs will open in bulk
+        opened: Counter[int] = Counter()
+        while self and size < ENTRY_BYTES and len(entry.commands) < ENTRY_COMMANDS:
+            command, reply = self.popleft()
+            if isinstance(command, Change):
+                passed.add(command.job)
+                if job := jobs.get(command.job):
+                    rounds = len(job.labels) + job.submitted - job.opened + jobs.unretired[job.id]
+                    size += ROUND_WEIGHT * rounds
+            elif (
+                isinstance(command, CheckedSubmit)
+                and command.call.job not in passed
+                and (job := jobs.get(command.call.job))
+            ):
+                may_open = fleet.is_sure_choice(job, command.call.version)
+                command.opening = admission.open_at_once(job, entry.clock) if may_open else None
+                opened[job.id] += 1
+                if opened[job.id] == OPENS_AT_ONCE:
+                    passed.add(job.id)
+            entry.commands.append(command)
+            replies.append(reply)
+            size += _size_of(command)
+        return replies
+
+
+def _size_of(command: Command) -> int:
+    """Roughly, in an entry."""
+    if isinstance(command, CheckedSubmit) and not (command.earlier or command.call.meta):
+        return len(command.call.input) + len(command.call.key or "") + SUBMIT_BYTES
+    return len(encode(command))
