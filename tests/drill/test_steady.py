@@ -67,7 +67,7 @@ class Relay:
             self.line and self.line.close()
             self.line, self._splitter, self._unsent, self._unanswered = line, Splitter(1 << 20), None, []
         try:
-            data = self.line.recv(1 << 20) if self.line else b""
+            data = self.line.recv(1 << 13) if self.line else b""
         except OSError:
             return b""
         for kind, _, payload in self._splitter.feed(data):

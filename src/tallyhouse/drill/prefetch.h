@@ -16,7 +16,7 @@ typedef struct {
 } Queue;
 
 static void fetch(const void *start, Py_ssize_t bytes) {
-    for (Py_ssize_t at = 0; at < bytes + LINE_BYTES - 1; at += LINE_BYTES)
+    for (Py_ssize_t at = 0; start && bytes && at < bytes + LINE_BYTES - 1; at += LINE_BYTES)
         __builtin_prefetch((const char *)start + Py_MIN(at, bytes - 1));
 }
 
