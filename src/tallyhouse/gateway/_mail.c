@@ -4,17 +4,20 @@
 #include "../wire/boxes.h"
 #include "../wire/mesh.h"
 #include "offers.h"
+#include "routes.h"
 #include "tickets.h"
 
 static PyObject *post(PyObject *module, PyObject *args) {
     BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(watched); BORROWED(unanswered);
-    BORROWED(boxes); BORROWED(filled);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*", &results, &outcomes, &workers, &watched, &unanswered, &boxes, &filled))
+    BORROWED(boxes); BORROWED(filled); BORROWED(routes);
+    PyObject *answers;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*w*y*O!", &results, &outcomes, &workers, &watched, &unanswered, &boxes,
+                          &filled, &routes, &PyList_Type, &answers))
         return NULL;
     size_t connections = filled.len;
     REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
     REQUIRE(COUNT(watched, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
-    REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result));
+    REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result) && COUNT(routes, Route) == connections);
     BUFFER(table); BUFFER(data); BUFFER(good);
     for (size_t at = 0; at < COUNT(results, Result); at++) {
         Result result = AT(results, Result, at);
@@ -27,7 +30,13 @@ static PyObject *post(PyObject *module, PyObject *args) {
         if (outcome >= WAIT) continue;
         AT(unanswered, int32_t, connection) -= outcome != CANCELLED;
         Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
-        put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
+        Route route = AT(routes, Route, connection);
+        if (route.link) {
+            Answer *answer = (Answer *)extend(answers, route.link, sizeof *answer);
+            if (!answer) return NULL;
+            *answer = (Answer){route.number, row};
+        } else
+            put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
     }
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(good));
 }

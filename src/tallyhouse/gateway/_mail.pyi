@@ -14,10 +14,13 @@ def post(
     unanswered: Column,
     boxes: Column,
     filled: Column,
+    routes: Column,
+    answers: list[bytearray],
     /,
 ) -> tuple[bytes, bytes, bytes]:
     """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
 
+    A relayed worker's go in its link's `answers` instead, as ANSWER rows.
     Returns frames for the boxes that were full, then the rows of watched workers' results that did not fail.
     """
 

@@ -60,6 +60,8 @@ class Outbox:
         if self._relays.hellos:
             to_links = min(len(given), len(self._relays.hellos))
             given = self._relays.offer(given, offers)
+        if not len(given):
+            return to_links
         frames = Spans(*_mail.tasks(given, offers, tickets.encrypt, tickets.seeds, self._boxes, self._filled))
         self.writes.append(frames)
         self._due[given["connection"]] = now + DUE_S
@@ -68,8 +70,9 @@ class Outbox:
     def answer(self, rows: Column, outcomes: Column) -> None:
         """Outcomes that are not final are passed over."""
         roster, benching = self._roster, self._roster.benching
+        places = self._boxes, self._filled, self._relays.routes, self._relays.answers
         table, data, good = _mail.post(
-            rows, outcomes, roster.worker, benching.watched, roster.unanswered, self._boxes, self._filled
+            rows, outcomes, roster.worker, benching.watched, roster.unanswered, *places
         )
         if table:
             self.writes.append(Spans(table, data))
@@ -88,7 +91,7 @@ class Outbox:
         connections = np.unique(connections[self._hurried[connections] < start + HURRY_S])
         self._hurried[connections] = now
         if len(connections):
-            self.writes.append(Spans.of((connection, _HURRY) for connection in connections.tolist()))
+            self.writes.append(Spans(_same_spans(connections, len(_HURRY)), _HURRY))
 
     def discard(self, connections: Column) -> None:
         self._filled[connections], self._hurried[connections] = 0, -np.inf
@@ -98,12 +101,11 @@ class Outbox:
         self._flush_direct(now)
         self.writes = self._relays.divert(self.writes)
         if self._relays.hellos:
-            self.writes.append(self._relays.flush(self._boxes, self._filled, rhythm, now))
+            self.writes.append(self._relays.flush(rhythm, now))
 
     def _flush_direct(self, now: float) -> None:
         roster, top = self._roster, self._roster.top
-        direct = ~self._relays.is_relayed[:top]
-        filled = (self._filled[:top] != 0) & direct
+        filled = self._filled[:top]
         self._allowance = min(PROMPT_WRITES, self._allowance + (now - self._allowed) * PROMPT_WRITES_PER_S)
         self._allowed = now
         if 0 < (waiting := int(np.count_nonzero(filled))) <= self._allowance:
@@ -111,12 +113,18 @@ class Outbox:
             self._collect(true_at(filled), now)
         if now - self._looked >= LOOK_S:
             self._looked = now
-            due = ((self._due[:top] <= now) & direct) | (
-                roster.leaving[:top] & direct & (self._filled[:top] != 0)
-            )
+            due = (
+                (self._due[:top] <= now) | (roster.leaving[:top] & (filled != 0))
+            ) & ~self._relays.is_relayed[:top]
             self._collect(true_at(due & (roster.worker[:top] != 0)), now)
 
     def _collect(self, connections: Column, now: float) -> None:
         if len(connections):
             self.writes.append(Spans(*_mail.collect(connections, self._boxes, self._filled)))
             self._due[connections] = now + DUE_S
+
+
+def _same_spans(connections: Column, size: int) -> bytes:
+    spans = np.zeros((len(connections), 3), "<u4")
+    spans[:, 0], spans[:, 2] = connections, size
+    return spans.tobytes()

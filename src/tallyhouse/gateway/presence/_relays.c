@@ -2,8 +2,8 @@
 
 #include "../../wire/boxes.h"
 #include "../../wire/mesh.h"
-#include "../../wire/relay.h"
 #include "../offers.h"
+#include "../routes.h"
 #include "../tickets.h"
 
 #include <math.h>
@@ -23,7 +23,6 @@ typedef struct {
     uint8_t busy, has_arrived;
 } Link;
 typedef struct { uint16_t connections[LINK_WORKERS]; } Members;
-typedef struct { uint32_t serial; uint16_t link, number; } Route;
 
 /* What was read, and the columns that a STATE sets. */
 typedef struct {
@@ -147,16 +146,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
 
 /* Room for a frame's payload at the end of a link's outbox, or NULL with an exception. */
 static char *add_frame(PyObject *outboxes, size_t link, size_t size, uint16_t kind, uint16_t count) {
-    PyObject *outbox = PyList_GetItem(outboxes, link);
-    if (!outbox) return NULL;
-    if (!PyByteArray_Check(outbox)) return PyErr_SetString(PyExc_TypeError, "an outbox is a bytearray"), NULL;
-    Py_ssize_t start = PyByteArray_GET_SIZE(outbox);
-    if (PyByteArray_Resize(outbox, start + sizeof(Header) + size)) return NULL;
-    return mempcpy(PyByteArray_AS_STRING(outbox) + start, &(Header){size, kind, count}, sizeof(Header));
-}
-
-static void write_answers(char *to, uint16_t number, const Outcome *outcomes, size_t count) {
-    for (size_t at = 0; at < count; at++) ((Answer *)to)[at] = (Answer){number, outcomes[at]};
+    char *to = extend(outboxes, link, sizeof(Header) + size);
+    return to ? mempcpy(to, &(Header){size, kind, count}, sizeof(Header)) : NULL;
 }
 
 static PyObject *divert(PyObject *module, PyObject *args) {
@@ -175,13 +166,9 @@ static PyObject *divert(PyObject *module, PyObject *args) {
         size_t size = span.stop - span.start;
         const Header *header = (Header *)((char *)data.buf + span.start);
         REQUIRE(size >= sizeof *header && size == sizeof *header + header->size);
-        char *to = NULL;
-        if (header->kind == OUTCOMES) {
-            size_t count = header->size / sizeof(Outcome);
-            if (!(to = add_frame(outboxes, route.link, count * sizeof(Answer), ANSWERS, 0))) return NULL;
-            write_answers(to, route.number, (const Outcome *)(header + 1), count);
-        } else if (header->kind != BEAT) {
-            if (!(to = add_frame(outboxes, route.link, sizeof route.serial + size, TELL, route.number))) return NULL;
+        if (header->kind != BEAT) {
+            char *to = add_frame(outboxes, route.link, sizeof route.serial + size, TELL, route.number);
+            if (!to) return NULL;
             memcpy(mempcpy(to, &route.serial, sizeof route.serial), header, size);
         }
     }
@@ -261,21 +248,6 @@ static PyObject *offer(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#", BYTES(direct));
 }
 
-/* An ANSWERS frame from the boxes of one link's workers, unless all are empty. */
-static void add_answers(Buffer *data, const Link *link, const Members *members, Py_buffer boxes, Py_buffer filled) {
-    size_t start = data->size;
-    add_header(data, 0, ANSWERS, 0);
-    for (size_t number = 0; number < Py_MIN(link->top, LINK_WORKERS); number++) {
-        size_t connection = members->connections[number];
-        if (connection >= (size_t)filled.len || !AT(filled, uint8_t, connection) || !connection) continue;
-        size_t count = Py_MIN(AT(filled, uint8_t, connection), BOX_ROWS);
-        write_answers(reserve(data, count * sizeof(Answer)), number, AT(boxes, Box, connection).rows, count);
-        data->size += count * sizeof(Answer);
-        AT(filled, uint8_t, connection) = 0;
-    }
-    if (!(((Header *)(data->data + start))->size = data->size - start - sizeof(Header))) data->size = start;
-}
-
 /* Where a MessagePack nil, string or byte string ends. */
 static uint8_t *past_text(uint8_t *at) {
     size_t width = *at >= 0xD9 ? 1 << (*at - 0xD9) : *at >= 0xC4 ? 1 << (*at - 0xC4) : 0;
@@ -312,20 +284,20 @@ static void age_offers(Link *link, PyObject *outbox, double now) {
 }
 
 static PyObject *flush(PyObject *module, PyObject *args) {
-    BORROWED(links); BORROWED(members); BORROWED(boxes); BORROWED(filled);
-    PyObject *outboxes;
+    BORROWED(links);
+    PyObject *outboxes, *all_answers;
     int prompt;
     double tick, gather, busy_s, idle_s, allowance_s, spacing_s, now, next = INFINITY;
-    if (!PyArg_ParseTuple(args, "w*y*O!y*w*p(dd)(dddd)d", &links, &members, &PyList_Type, &outboxes, &boxes, &filled, &prompt,
+    if (!PyArg_ParseTuple(args, "w*O!O!p(dd)(dddd)d", &links, &PyList_Type, &outboxes, &PyList_Type, &all_answers, &prompt,
                           &tick, &gather, &busy_s, &idle_s, &allowance_s, &spacing_s, &now))
         return NULL;
-    REQUIRE(COUNT(members, Members) == COUNT(links, Link) && (size_t)PyList_GET_SIZE(outboxes) <= COUNT(links, Link));
-    REQUIRE(COUNT(boxes, Box) == (size_t)filled.len);
+    REQUIRE((size_t)PyList_GET_SIZE(outboxes) <= COUNT(links, Link));
+    REQUIRE(PyList_GET_SIZE(all_answers) == PyList_GET_SIZE(outboxes));
     BUFFER(table); BUFFER(data);
     for (Py_ssize_t index = 1; index < PyList_GET_SIZE(outboxes); index++) {
         Link *link = &AT(links, Link, index);
-        PyObject *outbox = PyList_GET_ITEM(outboxes, index);
-        REQUIRE(PyByteArray_Check(outbox));
+        PyObject *outbox = PyList_GET_ITEM(outboxes, index), *answers = PyList_GET_ITEM(all_answers, index);
+        REQUIRE(PyByteArray_Check(outbox) && PyByteArray_Check(answers));
         if (!link->connection) continue;
         double within = link->busy ? busy_s : idle_s;
         /* A link that has turned idle still has its last promise to keep. One that was idle is written a little
@@ -336,7 +308,11 @@ static PyObject *flush(PyObject *module, PyObject *args) {
         int due = (waiting && is_free) || now >= Py_MIN(link->pulse_by, link->written + 0.8 * idle_s);
         due |= link->taken - link->told_taken >= TELL_TAKEN_BYTES;
         if (waiting && (due || waiting != link->held)) age_offers(link, outbox, now);
-        if (due || (prompt && is_free)) add_answers(&data, link, &AT(members, Members, index), boxes, filled);
+        if ((due || (prompt && is_free)) && PyByteArray_GET_SIZE(answers)) {
+            add_header(&data, PyByteArray_GET_SIZE(answers), ANSWERS, 0);
+            append(&data, PyByteArray_AS_STRING(answers), PyByteArray_GET_SIZE(answers));
+            if (PyByteArray_Resize(answers, 0)) return NULL;
+        }
         if (!due && !is_free && (waiting || prompt)) next = Py_MIN(next, link->free_at);
         if (due || data.size > start) {
             link->free_at = fmin(fmax(link->free_at, now - (BURST_WRITES - 1) * spacing_s), now) + spacing_s;

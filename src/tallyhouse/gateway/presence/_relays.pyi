@@ -50,10 +50,8 @@ def offer(
 
 def flush(
     links: Column,
-    members: Column,
     outboxes: list[bytearray],
-    boxes: Column,
-    filled: Column,
+    answers: list[bytearray],
     prompt: bool,
     tick_and_gather_s: tuple[float, float],
     times_s: tuple[float, float, float, float],

@@ -105,8 +105,10 @@ class Relays:
         self._members = np.zeros((self._link_numbers.limit, limits.RELAY_WORKERS + 1), "u2")
         self._deserted_at = np.full(len(self._links), -math.inf)  # when each had last been silent for long
         self._outboxes = [bytearray()]
+        # ANSWER rows, by link. They go ahead of its outbox, and so of the welcome of a number's next owner.
+        self.answers = [bytearray()]
         self._link_at = np.zeros(numbers.limit, "u2")  # the link that a socket carries
-        self._routes = np.zeros(numbers.limit, ROUTE)
+        self.routes = np.zeros(numbers.limit, ROUTE)
         self._flags = np.zeros(numbers.limit, "u1")  # from each relayed worker's last WORKER_STATE
         self.is_relayed = np.zeros(numbers.limit, bool)
         self._lateness_s = self._flushed = 0.0
@@ -119,6 +121,7 @@ class Relays:
             raise Overloaded(f"this gateway has {len(self.hellos):,} links to relays, which is the limit")
         if link == len(self._outboxes):
             self._outboxes.append(bytearray())
+            self.answers.append(bytearray())
         self.hellos[connection], self._link_at[connection] = hello, link
         self._deserted_at[link] = -math.inf
         self._links[link] = 0
@@ -158,7 +161,7 @@ class Relays:
 
     def carrier(self, member: int) -> int:
         """The connection of the link that a relayed worker is on."""
-        return int(self._links["connection"][self._routes["link"][member]])
+        return int(self._links["connection"][self.routes["link"][member]])
 
     def attach(self, connection: int, numbers: list[int], serials: Column) -> list[int]:
         """Connection numbers for workers that join through a link, which must have none by those numbers."""
@@ -169,7 +172,7 @@ class Relays:
             raise Overloaded("this gateway has as many workers as it can take")
         places, routes = np.array(members), np.empty(len(members), ROUTE)
         routes["serial"], routes["link"], routes["number"] = serials, link, numbers
-        self._members[link, routes["number"]], self._routes[places] = places, routes
+        self._members[link, routes["number"]], self.routes[places] = places, routes
         self.is_relayed[places], self._flags[places] = True, 0
         tops[link] = max(tops[link], max(numbers) + 1)
         return members
@@ -177,9 +180,7 @@ class Relays:
     def detach(self, connections: Column) -> None:
         """Those of them that are relayed workers'."""
         members = connections[self.is_relayed[connections]]
-        self._members[self._routes["link"][members], self._routes["number"][members]] = self._flags[
-            members
-        ] = 0
+        self._members[self.routes["link"][members], self.routes["number"][members]] = self._flags[members] = 0
         self._gone += members.tolist()
 
     def tell(self, connection: int, data: bytes) -> None:
@@ -221,7 +222,7 @@ class Relays:
         if not is_lagging.any():
             return None
         lost_since = np.where(is_lagging, _lost_since(links), math.inf)
-        return np.where(was_live, lost_since.take(self._routes["link"][top]), math.inf)
+        return np.where(was_live, lost_since.take(self.routes["link"][top]), math.inf)
 
     def unjudged(self, now: float) -> Column:
         """The ids of workers that may be live, on relays that still run but are too far behind to say.
@@ -239,7 +240,7 @@ class Relays:
         if not is_behind.any():
             return roster.worker[:0]
         long_silent = np.where(is_behind, links["promised"] - GATEWAY_SILENT_S, math.inf)
-        may_live = roster.detector.heard[top] > long_silent.take(self._routes["link"][top])
+        may_live = roster.detector.heard[top] > long_silent.take(self.routes["link"][top])
         is_joining = ~(roster.ready[top] | roster.has_returned[top])
         may_live &= ~(is_joining & (roster.detector.heard[top] > now - JOINING_S))
         ids: Column = roster.worker[top][may_live & ~roster.live[top] & (roster.worker[top] != 0)]
@@ -248,7 +249,7 @@ class Relays:
     def carriers(self, workers: Column) -> Column:
         """The links of those in a mask that are relayed. A standby has none, so no relay comes twice."""
         top = slice(len(workers))
-        links = self._routes["link"][top][workers & self.is_relayed[top]]
+        links = self.routes["link"][top][workers & self.is_relayed[top]]
         carriers: Column = self._links[true_at(np.bincount(links) > 0)]
         return carriers
 
@@ -278,7 +279,7 @@ class Relays:
         """Send relayed workers their tasks. Returns the GIVEN rows of the other workers."""
         tickets = self._tickets
         direct = _relays.offer(
-            given, offers, tickets.encrypt, tickets.seeds, self._routes, self._links, self._outboxes
+            given, offers, tickets.encrypt, tickets.seeds, self.routes, self._links, self._outboxes
         )
         return np.frombuffer(direct, given.dtype)
 
@@ -286,19 +287,20 @@ class Relays:
         """Move what is for relayed workers to their links' outboxes, and return the rest."""
         if not self.hellos and not self._gone_links:
             return writes
-        tables = [_relays.divert(each.table, each.data, self._routes, self._outboxes) for each in writes]
+        tables = [_relays.divert(each.table, each.data, self.routes, self._outboxes) for each in writes]
         if self._gone:
             gone, self._gone = self._gone, []
-            self._routes[gone] = self.is_relayed[gone] = 0
+            self.routes[gone] = self.is_relayed[gone] = 0
             for member in gone:
                 self._numbers.give_back(member)
         while self._gone_links:
             link = self._gone_links.pop()
             self._outboxes[link].clear()
+            self.answers[link].clear()
             self._link_numbers.give_back(link)
         return [Spans(table, each.data) for table, each in zip(tables, writes, strict=True) if table]
 
-    def flush(self, boxes: Column, filled: Column, rhythm: Rhythm, now: float) -> Spans:
+    def flush(self, rhythm: Rhythm, now: float) -> Spans:
         """At most one write for each link. While the shards are busy, outcomes wait for other frames."""
         if now - self._planned >= PLAN_S:
             self._planned = now
@@ -317,7 +319,7 @@ class Relays:
             spacing_s,
         )
         table, data, self.due_at = _relays.flush(
-            self._links, self._members, self._outboxes, boxes, filled, prompt, rhythm, times_s, now
+            self._links, self._outboxes, self.answers, prompt, rhythm, times_s, now
         )
         return Spans(table, data)
 
