@@ -29,6 +29,7 @@ def test_the_native_passes_follow_their_definitions(seed):
     for name, arguments in {
         "sort_out": (leases, seats, attempts, tasks, live, of_connection, *missed, given, received, arrived),
         "group": (seats, random.integers(0, random.choice([1, 3, 256]), count)),
+        "holders": (leases, seats - 1, arrived, of_connection),
         "leased": (tasks, leases, np.unique(given[:5] - 1)),
         "count_able": (leases, others, live, able),
         "find_any": (np.array_split(leases, 7), np.unique(leases_of(random.integers(0, size, 3)))),

@@ -171,13 +171,13 @@ def _follow_rounds():
     from tallyhouse.rounds.leading.open_rounds import OpenRounds
     from tallyhouse.rounds.leading.tending import Tending
 
-    give, settle, follow, draft = Dispatch._give, OpenRounds._settle, Tending._follow, Tending._draft
+    give, settle, follow, draft = Dispatch._note_offer, OpenRounds._settle, Tending._follow, Tending._draft
     counts, doubted_at = defaultdict(list), {}
 
-    def note_offer(self, round_, connections, now):
+    def note_offer(self, round_, workers, now):
         if (late := now - round_.zero - round_.terms.start) > 0:
-            note("offer", round_.shard, round_.key, late, len(connections))
-        give(self, round_, connections, now)
+            note("offer", round_.shard, round_.key, late, workers)
+        return give(self, round_, workers, now)
 
     def count_fresh(self, open_round, *rest):
         settle(self, open_round, *rest)
@@ -196,7 +196,7 @@ def _follow_rounds():
         note("quorum", round_.key, reached - started, doubted_at.pop(round_.key, started) - started)
         draft(self, open_round, labels, entry, *rest)
 
-    Dispatch._give, OpenRounds._settle = note_offer, count_fresh
+    Dispatch._note_offer, OpenRounds._settle = note_offer, count_fresh
     Tending._follow, Tending._draft = note_doubt, note_quorum
 
 

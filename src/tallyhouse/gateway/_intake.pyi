@@ -41,3 +41,6 @@ def sort_into_lanes(rows: Column, open_rounds: Set[int], distant: Set[int], lane
     """RESULT rows in parts, each in order: those that cannot wait, the lanes of `distant` rounds, and the
     lanes of rounds that are not open. A job has the same lane in both. A row with a blob cannot wait.
     """
+
+def rounds_of(rows: Column, /) -> tuple[list[int], bytes]:
+    """The keys of RESULT rows, each once and in the order met, and each row's place among them in 64 bits."""

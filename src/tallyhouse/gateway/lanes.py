@@ -7,12 +7,13 @@ report takes one lane, besides all the results of rounds that may soon close. La
 Workers hold such results for up to a beat themselves, which is twice as long as a lane's wait.
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 
 import numpy as np
 
 from tallyhouse.gateway import _intake
 from tallyhouse.wire.batches import Batch
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RESULT, TICK_S
 
 LANES = 5
@@ -41,6 +42,12 @@ class Lanes:
         """The fresh work and the late work of the lane whose turn it is."""
         self._turn = (self._turn + 1) % LANES
         return _empty(self._early[self._turn]), _empty(self._late[self._turn])
+
+
+def of_rounds(rows: Column, is_wanted: Callable[[int], bool]) -> Column:
+    """Which of these RESULT rows are of wanted rounds. Each key is asked about once."""
+    keys, places = _intake.rounds_of(rows)
+    return np.fromiter(map(is_wanted, keys), bool, len(keys)).take(np.frombuffer(places, np.intp))
 
 
 def _empty(lane: list[bytes]) -> list[Batch]:

@@ -196,7 +196,12 @@ class Roster:
         if not is_late:
             have_others = are_busy if len(keys) == 1 else np.ones_like(are_busy)
             self.benching.note_further_tasks(need, keys[-1], connections, have_others, self.done, due, now)
-        self.given[connections] += len(keys)
+        self.count_tasks(connections, len(keys), due)
+
+    def count_tasks(self, connections: Column, tasks: int | Column, due: float | Column) -> None:
+        """That alone, which is enough for workers that have missed no deadline and are on no bench."""
+        are_busy = self.busy_slots(connections) != 0
+        self.given[connections] += tasks
         self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
         self.straggling_until[connections] *= are_busy
         self.held_for[connections] = 0

@@ -22,6 +22,10 @@ static void add_seat(Seats *set, size_t seat) {
     set->bytes[seat / 8] |= 1 << seat % 8;
 }
 
+static bool has_seat(Py_buffer set, size_t seat) {
+    return seat / 8 < (size_t)set.len && AT(set, uint8_t, seat / 8) >> seat % 8 & 1;
+}
+
 /* Sets of seats in a dict, by a number that is mostly the same as the last. */
 typedef struct { PyObject *sets, *(*box)(double), *last; double number; } Filing;
 
@@ -64,7 +68,7 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
         REQUIRE(connection < size && (!lease || seat < MOST_SEATS));
         bool is_live = lease && AT(live, int64_t, connection) == lease;
         if (is_live) add_seat(&running, seat);
-        bool has_arrived = seat / 8 < (size_t)arrived.len && AT(arrived, uint8_t, seat / 8) >> seat % 8 & 1;
+        bool has_arrived = has_seat(arrived, seat);
         if (is_live && has_arrived) continue; /* as nearly all are, so the other columns stay unread */
         if (!lease || AT(of_connection, int64_t, connection) != lease) {
             if (append_index(rows, row) < 0) return NULL;
@@ -179,12 +183,31 @@ static PyObject *leased(PyObject *module, PyObject *args) {
     return Py_XNewRef(found);
 }
 
+static PyObject *holders(PyObject *module, PyObject *args) {
+    BORROWED(leases); BORROWED(seats); BORROWED(wanted); BORROWED(of_connection);
+    if (!PyArg_ParseTuple(args, "y*y*y*y*", &leases, &seats, &wanted, &of_connection)) return NULL;
+    REQUIRE(leases.len == seats.len);
+    BUFFER(connections); BUFFER(theirs);
+    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
+        size_t seat = AT(seats, int64_t, row);
+        if (!has_seat(wanted, seat)) continue;
+        int64_t lease = AT(leases, int64_t, row);
+        size_t connection = connection_of(lease);
+        REQUIRE(connection < COUNT(of_connection, int64_t));
+        if (!lease || AT(of_connection, int64_t, connection) != lease) continue;
+        append(&connections, &connection, sizeof connection);
+        append(&theirs, &seat, sizeof seat);
+    }
+    return Py_BuildValue("y#y#", BYTES(connections), BYTES(theirs));
+}
+
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
     {"group", group, METH_VARARGS, NULL},
     {"count_able", count_able, METH_VARARGS, NULL},
     {"find_any", find_any, METH_VARARGS, NULL},
     {"leased", leased, METH_VARARGS, NULL},
+    {"holders", holders, METH_VARARGS, NULL},
     {NULL},
 };
 

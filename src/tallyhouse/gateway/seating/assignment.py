@@ -17,6 +17,7 @@ Small rounds that are dealt together, and go to the same workers in one frame, s
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -82,7 +83,7 @@ class _Offers(Struct, gc=False):
     def progress(self, attempt: int) -> Progress:
         unheard, self.unheard = self.unheard & ~self.reached, 0
         stages = self.sent, self.reached | unheard, self.dropped, self.handed_back, self.declined, unheard
-        return Progress(attempt, *map(pack, (*stages, self.drained)))
+        return Progress(attempt, *[pack(seats) if seats else b"" for seats in (*stages, self.drained)])
 
 
 Absences = dict[tuple[float, bool, bool], Bitmap]  # by an Absence's time on our clock, excuse and silence
@@ -138,6 +139,8 @@ class Assignment(Struct, eq=False, gc=False):
     _offers: dict[int, _Offers] = {}  # by attempt
     _absences: Absences = {}  # of leases that have closed
     _ended: Bitmap = 0  # see `RoundSeats`
+    _may_repeat: bool = False  # some worker may have several holds
+    _packed_zones: dict[str, bytes] | None = None
 
     @property
     def held(self) -> Bitmap:
@@ -238,14 +241,14 @@ class Assignment(Struct, eq=False, gc=False):
             self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
         self._append(holds)
 
-    def add_as(self, other: "Assignment", tasks: Column) -> None:
-        """For two new rounds with the same seats: take the same workers as the other has just been given."""
-        self.holds = other.holds._replace(leases=other.holds.leases.copy(), tasks=tasks)
-        self._offers_of(0).sent, self.waiting, self.zones = self.waiting, 0, other.zones.copy()
-        self.note_change()
+    def add_all(self, holds: Holds, zones: dict[str, Bitmap]) -> None:
+        """For a new round, all of whose waiting seats have found workers."""
+        self._offers_of(0).sent, self.waiting, self.zones = self.waiting, 0, zones
+        self._append(holds)
 
     def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
         """As `add`, for holds that it may have already."""
+        self._may_repeat = True
         if _holds.find_any([self.holds.leases], np.sort(holds.leases)):
             is_new = ~among(_names(holds), np.sort(_names(self.holds)))
             holds, zones = holds.take(is_new), zones[is_new]
@@ -291,10 +294,10 @@ class Assignment(Struct, eq=False, gc=False):
 
     def holders(self, seats: Bitmap, leases: Leases) -> tuple[Column, Column]:
         """The open connections that hold any of these seats, and the seat of each."""
-        holds = self.holds
-        rows = true_at(bitmaps.contains(seats, holds.seats))
-        rows = rows[leases.is_open(holds.leases.take(rows))]
-        return connections_of(holds.leases[rows]), holds.seats[rows]
+        connections, theirs = _holds.holders(
+            self.holds.leases, self.holds.seats, pack(seats), leases.of_connection
+        )
+        return np.frombuffer(connections, "i8"), np.frombuffer(theirs, "i8")
 
     def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
         """`zero` is when the shard's clock began, on ours."""
@@ -308,7 +311,9 @@ class Assignment(Struct, eq=False, gc=False):
         for attempt, seats in unheard.items():
             self._offers_of(attempt).unheard = unpack(seats)
         self.loose, self.has_untold_failure = (), False
-        finished = self._keep_ended(self._read_closings(rows, leases, now), roster) if rows else b""
+        finished = (
+            self._keep_ended(self._read_closings(rows, leases, now), len(rows), roster) if rows else b""
+        )
         if self._absences or self._ended:
             unheld = ~unpack(running)
             recent = (
@@ -318,6 +323,8 @@ class Assignment(Struct, eq=False, gc=False):
                 {when: seats for when, seats in recent if seats},
                 self._ended & unheld,
             )
+        if self._packed_zones is None:
+            self._packed_zones = {zone: pack(seats) for zone, seats in self.zones.items() if seats}
         able = roster.unbenched(leases.able, self.need)
         return RoundSeats(
             key=self.key,
@@ -326,7 +333,7 @@ class Assignment(Struct, eq=False, gc=False):
             running=running,
             withdrawn=pack(self.withdrawn),
             seated=_holds.count_able(self.holds.leases, [*self.loose], leases.live, able),
-            zones={zone: pack(seats) for zone, seats in self.zones.items() if seats},
+            zones=self._packed_zones,
             progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
             absences=[
                 *(Absence(since - zero, True, bytes(seats), True) for since, seats in missed.items()),
@@ -363,48 +370,65 @@ class Assignment(Struct, eq=False, gc=False):
 
     def _read_closings(self, rows: list[int], leases: Leases, now: float) -> dict[int, int]:
         """For holds with no open lease. Returns a row for each worker that has let a seat go."""
-        holds, ended = self.holds, {}
-        workers, held_under = holds.workers.take(rows).tolist(), holds.leases.take(rows).tolist()
-        for row, worker, lease in zip(rows, workers, held_under, strict=True):
-            if lease == NO_LEASE or self._close_hold(
-                row, leases.closings.get(lease) or Closing(Cause.EXCUSED, now, acknowledged=-1)
-            ):
+        holds, ended, places = self.holds, {}, np.array(rows)
+        workers, held_under = holds.workers.take(places).tolist(), holds.leases.take(places).tolist()
+        if not any(held_under):
+            return dict(zip(workers, rows, strict=True))
+        rest = (column.take(places).tolist() for column in (holds.seats, holds.attempts, holds.tasks))
+        forgotten = Closing(Cause.EXCUSED, now, acknowledged=-1)
+        alike: dict[tuple[int, bool, Cause, float, bool, bool], list[int]] = defaultdict(list)  # seats
+        for row, worker, lease, seat, attempt, task in zip(rows, workers, held_under, *rest, strict=True):
+            had_seat = lease == NO_LEASE
+            if not had_seat:
+                end = leases.closings.get(lease, forgotten)
+                had_seat = task <= end.acknowledged or end.cause is Cause.DEATH
+                alike[attempt, had_seat, end.cause, end.since, end.is_own, end.is_draining].append(seat)
+            if had_seat:
                 ended[worker] = row
+        holds.leases[places] = NO_LEASE
+        for facts, seats in alike.items():
+            self._close_holds(bitmaps.union(1 << seat for seat in seats), *facts)
         return ended
 
-    def _keep_ended(self, ended: dict[int, int], roster: Roster) -> bytes:
+    def _keep_ended(self, ended: dict[int, int], unleased: int, roster: Roster) -> bytes:
         """Of the holds with no lease, keep one for each worker with no other. It still counts as seated.
 
         Returns the ids of those workers that are here.
         """
-        holds, here = self.holds, roster.connection_of
-        is_kept = holds.leases != NO_LEASE
-        holders = _holds.leased(holds.workers, holds.leases, np.array(sorted(ended), "i8"))
-        finished = {worker: row for worker, row in ended.items() if worker not in holders}
-        is_kept[list(finished.values())] = True
+        holds, here, finished = self.holds, roster.connection_of, ended
+        if self._may_repeat:
+            holders = _holds.leased(holds.workers, holds.leases, np.array(sorted(ended), "i8"))
+            finished = {worker: row for worker, row in ended.items() if worker not in holders}
         self.loose = tuple([here[worker] for worker in ended if worker in here])
-        if not is_kept.all():
-            self.holds = holds.take(is_kept)
+        if len(finished) < unleased:
+            is_kept = holds.leases != NO_LEASE
+            is_kept[list(finished.values())] = True
+            self.holds = holds.take(true_at(is_kept))
         return np.array([worker for worker in finished if worker in here], "<i8").tobytes()
 
-    def _close_hold(self, row: int, closing: Closing) -> bool:
-        """Returns whether its worker has had the seat."""
-        holds = self.holds
-        offers, seats = self._offers_of(holds.attempts.item(row)), 1 << holds.seats.item(row)
-        holds.leases[row] = NO_LEASE
-        if closing.cause is Cause.DEATH:
+    def _close_holds(
+        self,
+        seats: Bitmap,
+        attempt: int,
+        had_seat: bool,
+        cause: Cause,
+        since: float,
+        is_own: bool,
+        drains: bool,
+    ) -> None:
+        """The last four are those of their `Closing`."""
+        offers = self._offers_of(attempt)
+        if cause is Cause.DEATH:
             self._ended |= seats
-        elif closing.cause in GRACED or closing.is_own:
-            when = closing.since, closing.cause is Cause.EXCUSED, closing.cause is Cause.SILENCE
+        elif cause in GRACED or is_own:
+            when = since, cause is Cause.EXCUSED, cause is Cause.SILENCE
             self._absences[when] = self._absences.get(when, 0) | seats
-        if closing.is_draining:
+        if drains:
             offers.drained |= seats
-        if holds.tasks.item(row) <= closing.acknowledged or closing.cause is Cause.DEATH:
+        if had_seat:
             offers.reached |= seats
-            return True
-        if closing.cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
+        elif cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
             offers.dropped |= seats
-        return False
 
     def _add_answerers(self, workers: Column) -> None:
         """Workers that have answered for seats which this gateway may not have given them."""
@@ -415,7 +439,8 @@ class Assignment(Struct, eq=False, gc=False):
     def _append(self, holds: Holds) -> None:
         if len(self.holds.seats):
             holds = Holds(*map(np.concatenate, zip(self.holds, holds, strict=True)))
-        self.holds = holds
+            self._may_repeat = True
+        self.holds, self._packed_zones = holds, None
         self.note_change()
 
     def _offers_of(self, attempt: int) -> _Offers:

@@ -17,6 +17,7 @@ from functools import partial
 import numpy as np
 
 from tallyhouse import limits
+from tallyhouse.gateway.lanes import of_rounds
 from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import descriptions
@@ -26,7 +27,7 @@ from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column
+from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import RESULT, Alike, FillSeats, RoundSeats, job_of
 from tallyhouse.wire.worker import DECLINED, HELD
 
@@ -121,6 +122,8 @@ class SeatAssignments:
 
         Those workers came no earlier than `came`. A grace that ends after that must wait for these seats.
         """
+        if not len(rows := rows.take(true_at(of_rounds(rows, self._may_be_open)))):
+            return
         self._came = min(self._came, came)
         if len(rows) >= GATHER_ROWS or len(self._roster.hellos) >= GATHER_WORKERS:
             self._gathering_since = min(self._gathering_since, now)
@@ -130,6 +133,9 @@ class SeatAssignments:
         self._gathered.setdefault(attempt, []).append((rows, senders))
         if self._gathering_since == math.inf:
             self._adopt_gathered(now)
+
+    def _may_be_open(self, key: int) -> bool:
+        return key in self.open or key > self._last_sealed.get(job_of(key), 0)
 
     def _adopt_gathered(self, now: float) -> None:
         gathered, self._gathered, came = self._gathered, {}, self._came
@@ -158,9 +164,7 @@ class SeatAssignments:
         is_running = rows["kind"] == HELD
         dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
         keys, starts, sizes = np.unique(rows["key"], return_index=True, return_counts=True)
-        is_unsealed = [
-            key in self.open or key > self._last_sealed.get(job_of(key), 0) for key in keys.tolist()
-        ]
+        is_unsealed = list(map(self._may_be_open, keys.tolist()))
         is_awaited = self._leases.is_open(leases) & np.repeat(is_unsealed, sizes)
         np.maximum.at(roster.busy_until, connections, dues * is_awaited)
         holds = Holds(

@@ -67,6 +67,8 @@ class _Card:
         self.reaches[connections] = reaches
         self.missed[connections] = np.maximum(self.missed[connections], reach) if cause == NO_ANSWER else 0
         benched = connections[(reaches[:, 0] > 0) & ~was_benched]
+        if not len(benched):
+            return
         turn_s = (turn_at - self.first_struck[benched]) / (STRIKES - 1)
         self.rest_s[benched] = np.clip(turn_s * REST_TURNS, *REST_S)
         self.rests_until[benched] = now + self.rest_s[benched]
@@ -149,6 +151,11 @@ class Benching:
         works = self._jobs.setdefault(job, {})
         works[_work(need)] = max(expires, works.get(_work(need), expires))
 
+    def has_missed(self, need: Need, connections: Column) -> bool:
+        """Whether any of these workers has missed a deadline since it last answered."""
+        card = self._cards.get(_work(need))
+        return bool(card and card.missed.take(connections).any())
+
     def note_probes(self, need: Need, connections: Column, now: float) -> None:
         """Of these workers, which have each been given a task, those that are benched rest again."""
         if card := self._cards.get(_work(need)):
@@ -193,7 +200,8 @@ class Benching:
         """By connection, what `note_failure` returned. Those with a good result since are let off."""
         if card := self._cards.get(_work(need)):
             culprits = [number for number, watch in watches.items() if card.watched_since[number] == watch]
-            card.strike(np.array(culprits, int), math.inf, cause, now, now)
+            if culprits:
+                card.strike(np.array(culprits, int), math.inf, cause, now, now)
 
     def strike_overdue(self, need: Need, connections: Column, now: float, key: int = 0) -> None:
         """`key` is the round's, if it may have been a trial too."""

@@ -28,6 +28,7 @@ from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import overlaps
 from tallyhouse.gateway.seating.assignment import Assignment, Holds
 from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
+from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S
@@ -303,26 +304,21 @@ class Dispatch:
             self._write(stack, np.frombuffer(bytearray().join(given), GIVEN), now)
 
     def _offer_together(self, stack: list[Assignment], need: Need, turns: Column, now: float) -> bool:
-        """New rounds of one size take the same workers, if those have the slots. Returns whether so."""
-        roster, first = self._roster, stack[0]
-        waiting, count = first.waiting, first.waiting.bit_count()
-        if len(stack) == 1 or 2 * count > len(turns) or first.panel or roster.benching.needs_review:
+        """New rounds take the same workers, if those have the slots. Returns whether so."""
+        roster, most = self._roster, max(round_.waiting.bit_count() for round_ in stack)
+        if len(stack) == 1 or 2 * most > len(turns) or not all(map(may_go_together, stack)):
             return False
-        if not all(each.is_new and each.waiting == waiting for each in stack):
+        if most * sum(len(_terms(each).input) for each in stack) > SENT_BYTES - self._bytes:
             return False
-        if count * sum(len(_terms(each).input) for each in stack) > SENT_BYTES - self._bytes:
-            return False
-        connections = np.sort(turns[:count])
+        connections, benching = turns[:most], roster.benching
         free_slots = roster.capacity[connections].view("i2") - roster.busy_slots(connections)
-        if free_slots.min() < len(stack):
+        if free_slots.min() < len(stack) or benching.needs_review or benching.has_missed(need, connections):
             return False
-        rows = np.frombuffer(self._seat(first, waiting, connections, 0, now), GIVEN)
-        for round_ in stack[1:]:
-            self._give(round_, connections, now)
-            round_.add_as(first, roster.given[connections])
-        self._available[connections] = free_slots > len(stack)
-        roster.pass_turn(need, int(turns[count - 1]))
-        self._write(stack, _for_each_offer(rows, len(stack)), now)
+        for round_ in stack:
+            self._note_offer(round_, round_.waiting.bit_count(), now)
+        roster.pass_turn(need, int(turns[most - 1]))
+        self._write(stack, seat_together(stack, connections, roster, self._leases), now)
+        self._available[connections] = roster.free(connections)
         return True
 
     def _pick(self, round_: Assignment, seats: int, turns: Column) -> Column:
@@ -344,7 +340,10 @@ class Dispatch:
         """Give each of these workers one of these seats. Returns their GIVEN rows."""
         roster = self._roster
         seats = bitmaps.numbers(waiting)[: len(connections)]
-        self._give(round_, connections, now)
+        is_late = self._note_offer(round_, len(connections), now)
+        roster.give(
+            connections, _terms(round_).need, round_.keys, round_.zero + _terms(round_).due, is_late, now
+        )
         holds = Holds(
             workers=roster.worker[connections].view("i8"),
             leases=self._leases.of_connection[connections],
@@ -360,16 +359,16 @@ class Dispatch:
         given["offer"], given["connection"] = index, connections
         return given.data
 
-    def _give(self, round_: Assignment, connections: Column, now: float) -> None:
-        """Count a task of this round, and of any that are alike, for each of these workers."""
+    def _note_offer(self, round_: Assignment, workers: int, now: float) -> bool:
+        """So many get a task of this round, and of any alike. Returns whether they have too little time."""
         terms, keys = _terms(round_), round_.keys
         is_late = now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
-        self._roster.give(connections, terms.need, keys, round_.zero + terms.due, is_late, now)
         round_.offered_at = now
         round_.offered_late |= is_late
         self._shares.served(_rank(round_))
-        self._unserved[round_].seats -= len(connections) * len(keys)
-        self._bytes += len(connections) * len(keys) * len(terms.input)
+        self._unserved[round_].seats -= workers * len(keys)
+        self._bytes += workers * len(keys) * len(terms.input)
+        return is_late
 
     def _write(self, stack: list[Assignment], given: Column, now: float) -> None:
         self.tasks += len(given)
@@ -387,8 +386,9 @@ class Dispatch:
     def _send(self, stack: list[Assignment], offers: list[Offer], given: Column, now: float) -> None:
         parts = [(given, 0)]
         if most := max(map(optional_items, offers)):
-            wanted = np.minimum(self._roster.extras[given["connection"]], most)
-            parts = [(given[wanted == extras], extras) for extras in range(most + 1)]
+            wanted = np.minimum(self._roster.extras.take(given["connection"]), most)
+            kinds = range(wanted.min(initial=most), wanted.max(initial=0) + 1)
+            parts = [(given[wanted == extras] if len(kinds) > 1 else given, extras) for extras in kinds]
         addresses = []
         for round_ in stack:
             shard, due_ms = round_.shard | round_.tag << TAG_SHIFT, _due_ms(round_, now)

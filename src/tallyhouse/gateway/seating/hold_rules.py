@@ -64,5 +64,13 @@ def leased(workers: Column, leases: Column, wanted: Column) -> set[int]:
     return set(workers[leases != NO_LEASE].tolist()) & set(wanted.tolist())
 
 
+def holders(leases: Column, seats: Column, wanted: bytes, of_connection: Column) -> tuple[bytes, bytes]:
+    """The connections and the seats of the holds with a wanted seat and an open lease."""
+    connections = connections_of(leases)
+    is_found = bitmaps.contains(bitmaps.unpack(wanted), seats)
+    is_found &= (of_connection[connections] == leases) & (leases != NO_LEASE)
+    return connections[is_found].tobytes(), seats[is_found].tobytes()
+
+
 def _packed(seats: Column) -> bytes:
     return bitmaps.pack(bitmaps.of_numbers(seats))
