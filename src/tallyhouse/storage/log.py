@@ -12,6 +12,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -133,13 +134,17 @@ class LogFiles:
         self._cut(write.cut)
 
     def read(self, first: int, last: int) -> list[Entry]:
+        """It reads each segment once: after any read it waits for the interpreter, and holds up writes."""
         entries: list[Entry] = []
         start = bisect_left(self._places, (first,)) - 1
-        for place in self._places[max(start, 0) : bisect_left(self._places, (last,))]:
-            record = self._format.parse(self._folder.read(place.segment, place.offset, place.size))
-            if not record:
-                raise DamageError(f"{place.segment} fails its checksum")
-            entries[place.prev_index - self._places[start].prev_index :] = _decode(record.body).entries
+        wanted = self._places[max(start, 0) : bisect_left(self._places, (last,))]
+        for segment, (*places,) in groupby(wanted, attrgetter("segment")):
+            offset = places[0].offset
+            data = self._folder.read(segment, offset, places[-1].offset + places[-1].size - offset)
+            for place in places:
+                if not (record := self._format.parse(data, place.offset - offset)):
+                    raise DamageError(f"{segment} fails its checksum")
+                entries[place.prev_index - self._places[start].prev_index :] = _decode(record.body).entries
         skip = first - 1 - self._places[start].prev_index if entries else 0
         entries = entries[skip : skip + last + 1 - first]
         if start < 0 or len(entries) != last + 1 - first:
