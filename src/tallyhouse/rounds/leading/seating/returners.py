@@ -38,7 +38,8 @@ class Returners:
 
     def hear(self, session: Session, workers: bytes, clock: float) -> None:
         self.serial += 1
-        self._reports.appendleft(_Reported(self.serial, clock, session, np.frombuffer(workers, "<u8")))
+        ordered = np.sort(np.frombuffer(workers, "<u8"))  # which every round then searches for sooner
+        self._reports.appendleft(_Reported(self.serial, clock, session, ordered))
 
     def counted_twice(self, clock: float) -> int:
         """At most so many workers are also live at their last gateway, which has not seen them go."""
