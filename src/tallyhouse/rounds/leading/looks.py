@@ -1,12 +1,13 @@
 """Promise 8: the order in which open rounds are looked at, when one entry has no time for them all.
 
 A fleet that returns, or a new leader, can make thousands of rounds due a look at once. Jobs take turns, so
-that a job with one such round does not wait for all of them.
+that a job with one such round does not wait for all of them. Rounds that may close can go out of turn.
 """
 
 import math
 from collections import OrderedDict
 from collections.abc import Iterable
+from itertools import islice
 
 from tallyhouse.wire.mesh import job_of
 
@@ -17,6 +18,7 @@ class Looks:
     def __init__(self) -> None:
         self.now = 0.0  # the clock by which waits are timed
         self._followed = -math.inf
+        self._idle_at = 0.0  # when an entry last found none left over
         # By job, each with when it came. Jobs and their rounds are in order of turn.
         self._keys: OrderedDict[int, OrderedDict[int, float]] = OrderedDict()
         self._turn_at: dict[int, float] = {}  # by job: when it last had one
@@ -31,12 +33,28 @@ class Looks:
         job = next(iter(self._keys), None)
         return 0.0 if job is None else min(self.wait_s(job), self.now - self._turn_at.get(job, -math.inf))
 
+    @property
+    def behind_s(self) -> float:
+        """For how long every entry has left some."""
+        return self.now - self._idle_at
+
+    def upcoming(self, most: int) -> list[int]:
+        """The next round of each job, in order of turn."""
+        return list(map(self._next_of, islice(self._keys, most)))
+
+    def put_first(self, keys: list[int]) -> None:
+        """Some of the `upcoming`."""
+        for key in reversed(keys):
+            self._keys.move_to_end(job_of(key), last=False)
+
     def wait_s(self, job: int) -> float:
         """The longest that any of the job's rounds has waited."""
         return self.now - next(iter(self._keys[job].values())) if job in self._keys else 0.0
 
     def follow(self, clock: float) -> None:
         self.now, self._followed = self.now + min(clock - self._followed, LONGEST_STEP_S), clock
+        if not self._keys:
+            self._idle_at = self.now
 
     def add(self, keys: Iterable[int]) -> None:
         """A round that is here already keeps its place."""
@@ -63,6 +81,9 @@ class Looks:
         job = next(iter(self._keys))
         self._keys.move_to_end(job)
         self._turn_at[job] = self.now
-        key = next(iter(self._urgent.get(job) or self._keys[job]))
+        key = self._next_of(job)
         self.discard(key)
         return key
+
+    def _next_of(self, job: int) -> int:
+        return next(iter(self._urgent.get(job) or self._keys[job]))

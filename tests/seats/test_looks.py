@@ -1,0 +1,72 @@
+"""After a fault, the looks that can seal nothing do not hold up those that can."""
+
+import pytest
+
+from tallyhouse.rounds.leading.tending import ENTRY_LOOKS, NEAR_SEATS, Tending
+from tests.seats.bench import TICK_S, Bench
+from tests.seats.test_many_rounds import LOOK_S, TimedBench
+
+JOBS = range(2, 202)
+
+
+@pytest.fixture
+def bench(monkeypatch):
+    """Each of JOBS has a round with a table, whose one seat is running."""
+    bench = TimedBench(monkeypatch)
+    bench.hire("a", slots=1024, tags=["fleet"])
+    for job in JOBS:
+        bench.job(job, input=0, every=20, fanout=1, floor=1.0, needs=("fleet",))
+    bench.run(0.5)
+    rounds = bench.shards[1].leader.rounds
+    rounds.touch(rounds)
+    bench.run(0.3)
+    assert len(rounds.awake) == len(JOBS) and not rounds.looks
+    bench.longest_step_s = 0.0
+    return bench
+
+
+def test_a_round_that_may_close_goes_ahead_of_those_that_cannot(bench):
+    worker, leader = bench.workers[-1], bench.shards[1].leader
+    worker.answer(list(worker.tasks)[-1])
+    while not any(report.results for _, report in bench.nodes["a"].reports):
+        bench.run(TICK_S, leaders=False)
+    leader.rounds.touch(leader.rounds)
+    while not bench.longest_step_s:
+        bench.run(TICK_S)
+    assert len(bench.seals) == 1
+
+
+def test_a_new_leader_looks_only_briefly_before_it_listens_again(bench):
+    bench.elect()
+    rounds, began = bench.shards[1].leader.rounds, bench.now
+    rounds.touch(rounds)
+    while not bench.longest_step_s:
+        bench.run(TICK_S)
+    assert bench.longest_step_s == pytest.approx(ENTRY_LOOKS * LOOK_S)
+    while rounds.looks:
+        bench.run(TICK_S)
+    assert bench.now - began < 0.3
+
+
+def test_a_round_in_doubt_is_looked_at_for_its_results_only_near_its_quorum(monkeypatch):
+    bench, looks, look = Bench(fanout=100, quorum=0.7, floor=0.1), [], Tending._look
+    staying, leaving = bench.hire("a" * 75), bench.hire("b" * 25)
+    bench.submit()
+    bench.run(0.5)
+    for worker in [*staying[35:], *leaving]:
+        worker.freeze()
+    bench.run(1)
+    for worker in staying[:25]:
+        worker.answer()
+    bench.run(0.1)
+    assert bench.labels() == {"fresh": 25, "running": 10, "unknown": 65} and NEAR_SEATS < 70 - 35
+    monkeypatch.setattr(Tending, "_look", lambda *arguments: looks.append(1) or look(*arguments))
+    for worker in staying[25:35]:
+        worker.answer()
+        bench.run(0.03)
+    assert len(looks) <= 2
+    for worker in staying[35:70]:
+        worker.frozen = False
+        worker.answer()
+    bench.run(0.05)
+    assert [(seal.status, seal.fresh) for seal in bench.seals] == [("complete", 70)]
