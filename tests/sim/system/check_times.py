@@ -167,12 +167,14 @@ def _awaiting_workers(seen, fleet, plan, number):
     """When an earlier round of the job was open, and its floor needed workers that were awaited."""
     earlier = [seen.seal(plan.id, each) for each in range(1, number) if (plan.id, each) in seen.seals]
     open_until = max(map(seen.sealed_at, earlier), default=0.0) if len(earlier) == number - 1 else math.inf
-    reasons = []
+    reasons, grace_s = [], min(plan.patience_s, WAY_BACK_S)
+    losses = [(t.start, t.end + grace_s, "awaited") for t in seen.trouble if t.harm != "replica"]
+    losses += [(at, at + grace_s, "awaited") for at in seen.elections]  # it cannot tell whom those hide
     for tag, fanout in (plan.spec.panel or {None: max(plan.fanouts)}).items():
         workers = fleet.matching(plan, plan.spec.version or ANY_VERSION, tag)
         reasons += intervals.where(
             lambda states, n=fanout: "awaited" in states and states.count("able") < share(plan.spec.floor, n),
-            [span for worker in workers for span in fleet.presence(worker, plan)],
+            losses + [span for worker in workers for span in fleet.presence(worker, plan)],
         )
     return intervals.within(intervals.union(reasons), 0.0, open_until)
 

@@ -182,10 +182,11 @@ class Evidence:
         return self.heard_between(worker, at - SETTLE_S, at)
 
     def patience_ends(self, gap, shard, patience_s):
-        """The soonest that it may. One that was back in time, and lost that gateway too, has more."""
+        """The soonest that it may. One that was back in time and well, and lost that gateway too, has more."""
         ends, returns = math.inf, set()
         for cause in gap.causes:
             is_back = gap.start < cause.knocked < ends - HELLO_S and not cause.is_own and ends < math.inf
+            is_back &= not any(one.is_own and cause.knocked < one.at <= cause.at for one in gap.causes)
             if is_back and cause.knocked not in returns and len(returns) < MOST_RETURNS:
                 ends = max(ends, self._after_hearing(shard, cause.at, min(patience_s, WAY_BACK_S)))
                 returns.add(cause.knocked)
