@@ -182,7 +182,7 @@ class Evidence:
         return self.heard_between(worker, at - SETTLE_S, at)
 
     def patience_ends(self, gap, shard, patience_s):
-        """The soonest that it may. One that was back in time and well, and lost that gateway too, has more."""
+        """The soonest that it may. One that was back and well, and lost that gateway too, has more."""
         ends, returns = math.inf, set()
         for cause in gap.causes:
             is_back = gap.start < cause.knocked < ends - HELLO_S and not cause.is_own and ends < math.inf

@@ -283,7 +283,9 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         self._block(node, [(node.name, other)[::way] for other in others for way in ways], seconds)
 
     def fault_reset(self, node):
-        if ends := [end for process in node.running.values() for end in process.ends]:
+        """Not of a dead worker's connection, which would look as if it had just hung up."""
+        every = (end for process in node.running.values() for end in process.ends)
+        if ends := [end for end in every if end.peer.process.alive]:
             for end in self._some(ends):
                 end.reset()
             self._lasting(node, lambda: None, seconds=0.1)

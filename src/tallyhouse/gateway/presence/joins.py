@@ -43,6 +43,7 @@ class Joins:
                     self._connections.reject(link, error)
         for may_return, cause in ((True, Cause.EXCUSED), (False, Cause.DEATH)) if left else ():
             if members := [member for member in left if left[member] == may_return]:
+                self._roster.leaving[members] &= ~self._roster.moving[members]  # which was no drain
                 self._roster.moving[members] = may_return
                 self._connections.close_all(members, cause)
 

@@ -144,9 +144,7 @@ def count_supply(
     silent = true_at(
         roster.ready[top] & ~(live | roster.unsure[top] | roster.leaving[top] & ~roster.moving[top])
     )
-    spans = (
-        np.searchsorted(UNHEARD_SPANS_S[:-1], now - roster.detector.heard[silent]) if len(silent) else silent
-    )
+    spans = np.searchsorted(UNHEARD_SPANS_S[:-1], now - leases.reached_at[silent]) if len(silent) else silent
 
     leavers = leases.leavers
     out_of_reach = _out_of_reach(roster, able) if leavers.are_wanted else None

@@ -1,0 +1,28 @@
+"""What a gateway makes of a relayed worker that is silent or dead."""
+
+from tallyhouse.gateway.seating.supply import count_supply
+from tallyhouse.wire.mesh import AWAY
+from tests.gateway.bench import NEED
+from tests.relay.bench import Machine
+
+
+def test_a_silence_goes_on_ageing_once_it_is_longer_than_a_relay_can_say():
+    machine = Machine()
+    machine.frozen.add(1)
+    frozen_at, gateway = machine.now, machine.active.gateway
+    machine.run(6)
+    supply = count_supply(gateway.roster, gateway.leases, [NEED], machine.now)[NEED][NEED]
+    [(_, since)] = AWAY.iter_unpack(supply.away)
+    assert supply.unheard == (0, 1) and abs(since - frozen_at) < 0.4
+
+
+def test_a_worker_that_dies_while_its_relay_is_being_moved_has_not_drained():
+    machine = Machine()
+    tasks, node = machine.ask(1, 4), machine.active
+    machine.standby.stalled = True
+    machine.run(2)  # so that the relay has no other link
+    [link] = node.links
+    node.gateway.connections.move_relay(link, [], machine.now)
+    machine.kill(1)
+    machine.until(lambda: tasks[1].seat not in node.seats(1, "running"))
+    assert tasks[1].seat in node.seats(1, "reached") and not node.seats(1, "drained")
