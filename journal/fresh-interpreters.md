@@ -76,8 +76,9 @@ gave another with no error. The guess that code keeps no state, and that a handl
 | Copy more, and refuse the rest | Chosen. Of the 56 programs that there now are, 49 give the fork's answer, 6 are refused with the cure, and 1 fails its task. It added code. |
 
 Deletions, cached data and the state in decorators' closures are copied. An import that sets up one of the handler's libraries is repeated, and the text that an import appends is dropped.
-A module's native object is refused. So is a call into such a library whose result the program drops, since it was made for its effect. That also refuses harmless calls, such as a download,
-until a hook says `per_process=False`. The manual lists what this reading of the code still misses.
+A module's native object is refused. So is a call into such a library whose result the program drops, since it was made for its effect. That also refuses harmless calls,
+until a hook says `per_process=False`. Of 25 further programs, five were refused for a health check, an `echo` or a `dump`, so calls with the usual names for requests and output now pass.
+Ten are still refused, with the cure: three set up a library, and seven use a lock, event, pool, file, client, console or msgspec class of the script's. The manual lists what this reading of the code still misses.
 A Jupyter kernel works, but what its isolated handlers print goes to the kernel's own output and not to the cell.
 
 ## Logs

@@ -11,6 +11,7 @@ import threading
 headers, _hidden = {"score": 1}, bytearray([1])
 def set_up(score): _hidden[0] = score
 def score(): return _hidden[0]
+def download(path): open(path, 'w').write('5')
 def header(): return headers['score']
 class Model:
     def fit(self, score): self.score = score
@@ -126,6 +127,11 @@ CHANGES = {
         "import library\n@worker.on_start(per_process=False)\ndef once(): library.score()\n"
         "def never(): library.set_up(0)",
         "library.score() + 4",
+    ),
+    "a call that only writes a file": (
+        "",
+        "import library\nlibrary.download(sys.argv[1] + '.txt')",
+        "library.score() * int(open(sys.argv[1] + '.txt').read())",
     ),
     "a library's object that the script holds": (
         "",

@@ -31,6 +31,10 @@ _KEEPING = re.compile(
     r"(calendar|codecs|copyreg|csv|gettext|mimetypes|shutil|sqlite3|urllib|xml)"
     r"\.(set|add_|init|install|(un)?register|pickle)"
 )
+# In any library, these act on a server, a file or the terminal, which all processes have in common.
+_OUTWARD = re.compile(
+    r"get|head|post|put|request|s?echo|p?print|write|save(fig)?|(safe_)?dump|(hf_hub_|snapshot_)?download"
+)
 _CALLS, _STORES = ("CALL", "CALL_KW", "CALL_FUNCTION_EX"), ("STORE_ATTR", "STORE_SUBSCR")
 _COMPREHENSIONS = {"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"}
 
@@ -92,6 +96,8 @@ def _is_foreign(package: str) -> bool:
 def _sets_up(call: Call, reach: Reach) -> bool:
     function = call.name.removesuffix("(...)").rpartition(".")[2]
     if not call.is_dropped or call.package not in reach.packages or "seed" in function:  # see `randomness`
+        return False
+    if _OUTWARD.fullmatch(function):
         return False
     return _is_foreign(call.package) or bool(_KEEPING.match(f"{call.package}.{function}"))
 
