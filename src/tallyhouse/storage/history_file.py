@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
@@ -51,7 +52,10 @@ _SCHEMA = [
     "CREATE INDEX by_key_again ON records (key)",
     "CREATE INDEX by_seq_again ON records (seq)",
     "CREATE INDEX by_due ON records (due)",
+    "CREATE TABLE apart (seq INTEGER PRIMARY KEY, file INTEGER, size INTEGER)",  # to find unused files
+    "CREATE INDEX by_file ON apart (file)",
 ]
+_VERSION_2_STATEMENTS = 6
 _FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
                   (SELECT seq FROM records INDEXED BY by_key_again WHERE key = ?1)"""
 _AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
@@ -59,6 +63,9 @@ _SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND lengt
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
+_IN_FILE = "SELECT seq FROM apart WHERE file = ? LIMIT 1"
+_SIZE = """SELECT (SELECT total(length(checked)) FROM records WHERE seq = ?1)
+                + (SELECT total(size) FROM apart WHERE seq = ?1)"""
 _DAMAGE = (  # any other error is trouble with the machine, and says nothing about the file
     "SQLITE_CORRUPT",
     "SQLITE_NOTADB",
@@ -97,6 +104,14 @@ class State(msgspec.Struct):
     owner: str = ""  # its cluster and shard. A file that names none takes them from the first to open it.
     cuts: Cuts = NO_CUTS
     doubted: Spans = ()  # once held, but an abandoned record may have replaced or dropped a row there
+    files: int = 0  # of large bodies, so far
+    unused_files: list[int] = []  # as of this commit, and perhaps still on disk
+
+
+class _RowApart(Row, frozen=True):
+    """How a row with an empty body is stored. It has a place if its real body is large."""
+
+    place: Place | None = None
 
 
 class HistoryFile:
@@ -117,6 +132,10 @@ class HistoryFile:
                     "put back this node's own, or move the folder away to have it copied from a peer"
                 )
             self.state.version, self.state.owner = VERSION, owner
+            self._bodies = Bodies(folder, self.state.files)
+            self._bodies.remove_uncommitted()
+            self._bodies.remove(self.state.unused_files)
+            self._thinned: set[int] = set()  # files that have lost rows since the last commit
             self._opened = opened.pop_all()
 
     def _start(self, folder: Path) -> State:
@@ -135,8 +154,10 @@ class HistoryFile:
         state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
         if state.version not in (1, 2, VERSION):
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
-        if schema != _SCHEMA:
+        if set(schema) != set(_SCHEMA if state.version > 2 else _SCHEMA[:_VERSION_2_STATEMENTS]):
             raise Damaged("the schema has changed")
+        for statement in _SCHEMA[len(schema) :]:
+            self._run(statement)
         return state
 
     def close(self) -> None:
@@ -144,9 +165,14 @@ class HistoryFile:
         self._opened.close()
 
     def commit(self) -> None:
+        self._bodies.sync()
+        self.state.files = self._bodies.count
+        self.state.unused_files = [file for file in sorted(self._thinned) if not self._run(_IN_FILE, file)]
         self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", _checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
+        self._bodies.remove(self.state.unused_files)
+        self._thinned.clear()
         self.is_unclaimed = False
         self.has_displaced = self.has_displaced and bool(self._lowest_displaced())
 
@@ -196,12 +222,17 @@ class HistoryFile:
         found = self._run("SELECT key, due, checked FROM records WHERE seq = ?", seq)
         if len(found) != 1:
             raise Damaged("an indexed row is missing")
-        return _row_of(seq, *found[0])
+        row = _row_of(seq, *found[0])
+        if row.body or not (place := _verified(found[0][-1], _RowApart, seq).place):
+            return row
+        if (body := self._bodies.read(place)) is None:
+            raise Damaged("a large body is wrong or missing", seq)
+        return replace(row, body=body)
 
     def load_small(self, seqs: list[int]) -> dict[int, Row]:
         """Those of these rows that are small enough to be read together. The rest need `load`."""
         found = self._run(_SMALL % ", ".join("?" * len(seqs)), *seqs) if len(seqs) > 1 else []
-        return {seq: _row_of(seq, *rest) for seq, *rest in found}
+        return {seq: row for seq, *rest in found if (row := _row_of(seq, *rest)).body}
 
     def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
         """The first (key, seq) pairs in a range of keys."""
@@ -278,16 +309,30 @@ class HistoryFile:
             self.put(replace(row, due=max(row.due, present.due if present else -math.inf)))
 
     def put(self, *rows: Row) -> None:
-        for some in _batches(rows):
+        stored = [row if len(row.body) < LARGE_BYTES else self._put_apart(row) for row in rows]
+        for some in _batches(stored):
             fields = [field for row in some for field in (row.seq, row.key, row.due, _checked(row))]
             self._run(
                 "INSERT OR REPLACE INTO records VALUES " + ", ".join(["(?, ?, ?, ?)"] * len(some)), *fields
             )
 
+    def _put_apart(self, row: Row) -> Row:
+        self._release(row.seq)
+        place = self._bodies.add(row)
+        self._run("INSERT INTO apart VALUES (?, ?, ?)", row.seq, place.file, place.size)
+        return _RowApart(row.seq, row.key, b"", row.expires, row.due, place)
+
+    def _release(self, seq: int) -> None:
+        query = "SELECT CAST(ifnull(file, 0) AS INTEGER) FROM apart WHERE seq = ?"
+        for (file,) in self._run(query, seq) if self._bodies.count else ():
+            self._thinned.add(file)
+            self._run("DELETE FROM apart WHERE seq = ?", seq)
+
     def size_bytes(self, seq: int) -> int:
-        return int(self._run("SELECT total(length(checked)) FROM records WHERE seq = ?", seq)[0][0])
+        return int(self._run(_SIZE, seq)[0][0])
 
     def delete(self, seq: int) -> None:
+        self._release(seq)
         self._run("DELETE FROM records WHERE seq = ?", seq)
 
     def _agreed(self, query: str, tree: str, other_tree: str, *arguments: object) -> list[Any]:

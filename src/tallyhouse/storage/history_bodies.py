@@ -1,0 +1,80 @@
+"""History's large bodies, in plain files beside its database. SQLite would write each twice, 2 KiB at a time.
+
+A file is written once, just before the commit that refers to it, and is removed once its last row has gone. So
+it holds only bodies that will go together: those of one commit, with neighbouring keys and a like expiry.
+"""
+
+from pathlib import Path
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.record import is_damage
+from tallyhouse.wire.history import Row
+
+LARGE_BYTES = 32 << 10
+FILE_BYTES = 8 << 20  # passed by one body
+ALIKE_S = 10.0  # of expiries
+PREFIX = "bodies-"
+
+
+class Place(NamedTuple):
+    file: int
+    offset: int
+    size: int
+    checksum: int
+
+
+class Bodies:
+    def __init__(self, folder: Path, count: int) -> None:
+        """`count` files have been committed so far."""
+        self.count = count
+        self._folder = DiskFolder(folder)
+        self._unwritten: dict[int, dict[int, bytes]] = {}  # by file and offset
+        self._ends: dict[tuple[bytes, float], tuple[int, int]] = {}  # a file and offset, by kind of body
+
+    def remove_uncommitted(self) -> None:
+        first = _name(self.count + 1)
+        for name in self._folder.names():
+            if name.startswith(PREFIX) and name >= first:
+                self._folder.remove(name)
+
+    def add(self, row: Row) -> Place:
+        """It can be read at once."""
+        kind = row.key[:-2], min(row.due, 1e18) // ALIKE_S
+        file, offset = self._ends.get(kind, (0, FILE_BYTES))
+        if offset >= FILE_BYTES:
+            file, offset = self.count + 1, 0
+            self.count, self._unwritten[file] = file, {}
+        self._unwritten[file][offset], self._ends[kind] = row.body, (file, offset + len(row.body))
+        return Place(file, offset, len(row.body), xxh3_64_intdigest(row.body))
+
+    def sync(self) -> None:
+        for file, bodies in self._unwritten.items():
+            self._folder.write(_name(file), 0, list(bodies.values()))
+        if self._unwritten:
+            self._folder.sync()
+        self._unwritten, self._ends = {}, {}
+
+    def read(self, place: Place) -> bytes | None:
+        """None if it is damaged or gone."""
+        if place.file in self._unwritten:
+            return self._unwritten[place.file].get(place.offset)
+        try:
+            body = self._folder.read(_name(place.file), place.offset, place.size)
+        except OSError as error:
+            if not is_damage(error):
+                raise
+            return None
+        return body if xxh3_64_intdigest(body) == place.checksum else None
+
+    def remove(self, files: list[int]) -> None:
+        for file in files:
+            self._folder.remove(_name(file))
+        if files:
+            self._folder.sync()
+
+
+def _name(file: int) -> str:
+    return f"{PREFIX}{file:012d}"
