@@ -8,8 +8,10 @@ import contextlib
 import math
 import sqlite3
 from collections.abc import Sequence
+from functools import cache
+from itertools import compress
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 import msgspec
 import xxhash
@@ -26,7 +28,9 @@ from tallyhouse.wire.history import DROP, Row, Spans
 VERSION = 3
 PAGE_ROWS = 256
 LAST_SEQ = 2**63 - 1
-BATCH_ROWS = 240  # in one statement, since each hands the interpreter to another thread and back
+LOOKUP_KEYS = 1024
+# Each statement, and each row that it gives, hands the interpreter to a busy loop for a millisecond or more.
+BATCH_ROWS = 2048  # in one statement
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
 _FULL_VACUUM = 1  # as SQLite reports the setting below, which gives the file its pointer maps
@@ -56,9 +60,10 @@ _SCHEMA = [
     "CREATE INDEX by_file ON apart (file)",
 ]
 _VERSION_2_STATEMENTS = 6
-_FIND = """SELECT (SELECT seq FROM records INDEXED BY by_key WHERE key = ?1),
-                  (SELECT seq FROM records INDEXED BY by_key_again WHERE key = ?1)"""
-_AMONG = "SELECT key, seq FROM records {} WHERE key IN (%s) ORDER BY key"
+_FIND = """SELECT group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key WHERE key = column1), 0)),
+                  group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1), 0))
+           FROM (VALUES {})"""
+_PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
 _SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND length(checked) < 4096"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
@@ -82,6 +87,8 @@ _DAMAGE = (  # any other error is trouble with the machine, and says nothing abo
 _WRITE_VERSION_AT, _WAL_VERSION = 18, 2  # in the file's header. SQLite takes a higher one for read-only.
 
 T = TypeVar("T")
+
+_encode = msgspec.msgpack.encode
 
 
 class Damaged(Exception):
@@ -201,10 +208,7 @@ class HistoryFile:
         self._run("PRAGMA shrink_memory")
 
     def find(self, key: bytes) -> int | None:
-        ((seq, again),) = self._run(_FIND, key)
-        if seq != again:
-            raise Damaged("the key indexes differ")
-        return cast(int | None, seq)
+        return self.find_all([key]).get(key)
 
     def get(self, key: bytes) -> Row | None:
         seq = self.find(key)
@@ -267,14 +271,20 @@ class HistoryFile:
         """The number of each of these keys that is there."""
         found: dict[bytes, int] = {}
         for some in _batches(keys):
-            query = _AMONG % ", ".join("?" * len(some))
-            found.update(self._agreed(query, "INDEXED BY by_key", "INDEXED BY by_key_again", *some))
+            ((listed, again),) = self._run_on_rows(_FIND, 1, list(map(bytearray, some)))
+            if listed != again:
+                raise Damaged("the key indexes differ")
+            seqs = msgspec.json.decode(f"[{listed}]")
+            found.update(compress(zip(some, seqs, strict=False), seqs))
         return found
 
     def merge_all(self, rows: list[Row]) -> None:
         """Merge each row. Nearly all have new keys, and those go in together."""
         self._make_way({row.seq: row.key for row in rows if row.seq <= self.state.head})
-        taken = set(self.find_all([row.key for row in rows]))
+        keys = [row.key for row in rows]
+        taken = set(self.find_all(keys))
+        if not taken and len(set(keys)) == len(keys) and max(keys, default=b"") < DROP:
+            return self.put(*rows)
         new: list[Row] = []
         rest: list[Row] = []
         for row in rows:
@@ -311,10 +321,10 @@ class HistoryFile:
     def put(self, *rows: Row) -> None:
         stored = [row if len(row.body) < LARGE_BYTES else self._put_apart(row) for row in rows]
         for some in _batches(stored):
-            fields = [field for row in some for field in (row.seq, row.key, row.due, _checked(row))]
-            self._run(
-                "INSERT OR REPLACE INTO records VALUES " + ", ".join(["(?, ?, ?, ?)"] * len(some)), *fields
-            )
+            fields: list[object] = []
+            for row in some:
+                fields += row.seq, bytearray(row.key), row.due, _checked(row)
+            self._run_on_rows(_PUT, 4, fields)
 
     def _put_apart(self, row: Row) -> Row:
         self._release(row.seq)
@@ -341,11 +351,25 @@ class HistoryFile:
             raise Damaged("two indexes differ")
         return found
 
+    def _run_on_rows(self, template: str, width: int, fields: list[object]) -> list[Any]:
+        """Rows of zeros pad them to one of a few counts, as a statement takes longer to compile than to run.
+
+        Give a bytearray for a blob, since `sqlite3` looks for an adapter for each `bytes`.
+        """
+        count = len(fields) // width
+        count += -count % (1 << max(0, count.bit_length() - 2))
+        return self._run(_statement(template, width, count), *fields, *bytes(width * count - len(fields)))
+
     def _run(self, statement: str, *arguments: object) -> list[Any]:
         try:
             return self._db.execute(statement, arguments).fetchall()
         except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
             raise _meaning_of(error) from error
+
+
+@cache
+def _statement(template: str, width: int, count: int) -> str:
+    return template.format(",".join([f"({','.join('?' * width)})"] * count))
 
 
 def _meaning_of(error: Exception) -> Damaged | OSError:
@@ -376,9 +400,9 @@ def _row_of(seq: int, key: object, due: object, checked: object) -> Row:
     return row
 
 
-def _checked(item: Row | State) -> bytes:
-    data = msgspec.msgpack.encode(item)
-    return xxhash.xxh3_64_digest(data) + data
+def _checked(item: Row | State) -> bytearray:
+    data = _encode(item)
+    return bytearray(xxhash.xxh3_64_digest(data) + data)
 
 
 def _verified(checked: object, kind: type[T], seq: int | None) -> T:

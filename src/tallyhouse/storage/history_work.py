@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
-from tallyhouse.storage.history_file import LAST_SEQ, PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, Damaged, HistoryFile
 from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
 
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
@@ -80,9 +80,9 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
     """Rows for as many of the first keys as fit in a reply, with their drop orders, and those keys."""
     rows, keys = [], []
     room_bytes = min(call.max_bytes, MAX_REPLY_BYTES)
-    found = file.find_all(call.keys[:PAGE_ROWS])
+    found = file.find_all(call.keys[:LOOKUP_KEYS])
     small = file.load_small(list(found.values()))
-    for key in call.keys[:PAGE_ROWS]:
+    for key in call.keys[:LOOKUP_KEYS]:
         keys.append(key)
         if key in found:
             row = small.get(found[key])

@@ -19,7 +19,7 @@ from tallyhouse.replica.history.healing import Healer
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.storage import spans
 from tallyhouse.storage.history import MAX_PENDING_BYTES, History
-from tallyhouse.storage.history_file import PAGE_ROWS
+from tallyhouse.storage.history_file import LOOKUP_KEYS, PAGE_ROWS
 from tallyhouse.storage.history_work import MAX_REPLY_BYTES
 from tallyhouse.storage.record import owner_of
 from tallyhouse.wire.cuts import Cuts
@@ -152,7 +152,7 @@ class Archive:
         """
         bodies: list[bytes | None] = []
         while len(bodies) < len(keys):
-            bodies += await self.get_first(keys[len(bodies) :][:PAGE_ROWS], MAX_REPLY_BYTES, must_exist)
+            bodies += await self.get_first(keys[len(bodies) :][:LOOKUP_KEYS], MAX_REPLY_BYTES, must_exist)
         return bodies
 
     async def scan(self, start: bytes, end: bytes, limit: int, max_bytes: int) -> list[tuple[bytes, bytes]]:
