@@ -15,12 +15,31 @@ static PyObject *not_a_value(void) { return PyErr_Format(PyExc_ValueError, "malf
 
 /* is_value */
 
+#define EACH_BYTE(value) (0x0101010101010101ULL * (value))
+
+/* Reads the next eight bytes, if there are so many. */
+static bool peek_eight(Reader text, uint64_t *eight) {
+    return text.end - text.at >= 8 && memcpy(eight, text.at, 8);
+}
+
+static bool has_byte_under(uint64_t eight, uint8_t limit) {
+    return (eight - EACH_BYTE(limit)) & ~eight & EACH_BYTE(0x80);
+}
+
+static bool needs_escape(uint64_t eight) {
+    return has_byte_under(eight, 32) | has_byte_under(eight ^ EACH_BYTE('"'), 1) |
+           has_byte_under(eight ^ EACH_BYTE('\\'), 1);
+}
+
 static bool is_utf8(Token string) {
     static const uint32_t least_point[] = {0, 0, 0x80, 0x800, 0x10000};
     for (Reader text = payload_of(string); text.at < text.end;) {
         uint8_t lead = *text.at++;
-        if (lead < 0x80)
+        if (lead < 0x80) {
+            for (uint64_t eight; peek_eight(text, &eight) && !(eight & EACH_BYTE(0x80));)
+                text.at += 8;
             continue;
+        }
         int length = lead >= 0xF8 ? 0 : lead >= 0xF0 ? 4 : lead >= 0xE0 ? 3 : lead >= 0xC0 ? 2 : 0;
         if (!length || text.end - text.at < length - 1)
             return false;
@@ -346,6 +365,10 @@ static void put_string(Json *json, Token string) {
     char *at = reserve(json->out, 6 * string.word + 2);
     *at++ = '"';
     for (Reader text = payload_of(string); text.at < text.end; text.at++) {
+        for (uint64_t eight; peek_eight(text, &eight) && !needs_escape(eight); text.at += 8)
+            at = (char *)memcpy(at, &eight, 8) + 8;
+        if (text.at == text.end)
+            break;
         uint8_t byte = *text.at;
         if (byte < 32 || byte == '"' || byte == '\\')
             *at++ = '\\';

@@ -14,9 +14,19 @@ HEADER = struct.Struct("<IHH")  # payload bytes, frame type, a count that the ty
 
 T = TypeVar("T")
 
+_encode_into = msgspec.msgpack.Encoder().encode_into
+
 
 def frame(kind: int, payload: bytes = b"", count: int = 0) -> bytes:
     return HEADER.pack(len(payload), kind, count) + payload
+
+
+def frame_of(kind: int, message: object) -> bytearray:
+    """Encoded in place, so that a large message is not copied again."""
+    data = bytearray(HEADER.size)
+    _encode_into(message, data, HEADER.size)
+    HEADER.pack_into(data, 0, len(data) - HEADER.size, kind, 0)
+    return data
 
 
 def joined(frames: list[tuple[int, int, bytes]]) -> bytes:
@@ -71,7 +81,8 @@ class Splitter:
             if at + 8 + size > end:
                 break
             at += 8 + size
-            frames.append((kind, count, bytes(stream[at - size : at])))
+            payload = data[at - size : at] if stream is data else bytes(memoryview(stream)[at - size : at])
+            frames.append((kind, count, payload))
         if stream is self.rest:
             del self.rest[:at]
         elif at < end:

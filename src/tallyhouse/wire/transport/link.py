@@ -15,7 +15,7 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.values import text_fault
-from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame
+from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame, frame_of
 from tallyhouse.wire.transport.handshakes import serve
 from tallyhouse.wire.transport.names import resolve
 from tallyhouse.wire.transport.preamble import GroupListener, connect_to_group
@@ -108,7 +108,7 @@ class Link(asyncio.Protocol):
         self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
         self._timer: asyncio.TimerHandle | None = None
         self._serial = 0
-        self._unsent: list[bytes] = []
+        self._unsent: list[bytearray] = []
         self._oversize_bytes = 0  # its largest frame past the usual limit, which the backlog must hold too
         self._asked: dict[int, asyncio.Future[Raw]] = {}
         self._answering: dict[int, asyncio.Task[None]] = {}
@@ -285,7 +285,7 @@ class Link(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()
-            self._unsent.append(frame(kind, encode(message)))
+            self._unsent.append(frame_of(kind, message))
             if (size := len(self._unsent[-1])) > limits.LINK_FRAME_BYTES:
                 self._oversize_bytes = max(self._oversize_bytes, size)
             if kind == NOTICE or size > GATHER_BYTES:
@@ -297,7 +297,7 @@ class Link(asyncio.Protocol):
         """The calls and replies of one turn of the loop share a write, and so wake the peer once."""
         frames, self._unsent = self._unsent, []
         if frames and not self._transport.is_closing():
-            self._transport.write(b"".join(frames))
+            self._transport.write(frames[0] if len(frames) == 1 else b"".join(frames))
 
     def _settle(self) -> None:
         if self._timer:
