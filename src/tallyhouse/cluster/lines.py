@@ -21,6 +21,7 @@ from tallyhouse.text import counted
 from tallyhouse.wire.calls import BATCH_BYTES, BATCH_INPUTS, Submit
 
 FLOOD_INPUTS = 256  # fewer are never a flood
+LEAVING_BYTES = 3 * BATCH_BYTES  # in one batch, passed by one sender's. A log entry takes about as much.
 LINE_S = 1.0  # a line of so many is full once its oldest submit has waited this long
 JUDGED_S = 0.4  # of waiting, after which the pace of answers foretells a new submit's wait
 SMALL_SHARE = 0.5  # of the average line; a job with fewer submits is not refused for the others' flood
@@ -56,7 +57,7 @@ class _Line:
         """Without the calls whose senders have given up."""
         batch: list[_Waiting] = []
         count = size = 0
-        while self.waiting and count + len(self.waiting[0].calls) <= BATCH_INPUTS and size < BATCH_BYTES:
+        while self.waiting and count + len(self.waiting[0].calls) <= BATCH_INPUTS and size < LEAVING_BYTES:
             waiting = self.waiting.popleft()
             self.count, self.input_bytes = (
                 self.count - len(waiting.calls),
