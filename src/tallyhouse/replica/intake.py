@@ -130,8 +130,8 @@ class Intake:
         return (await self.job(job_id)).stamps.count
 
     async def versions(self, call: FindVersions) -> Versions:
-        await self._commit([None])
-        job = self._shard.machine.jobs.find(call.job)
+        """For a replica that has just shown that it leads."""
+        job = await self.job(call.job)
         questions.check_judges(job, call)
         tags, submitted = job.spec.need.tags, job.submitted
         if (named := job.spec.version or call.version) != UNDECIDED:

@@ -230,6 +230,7 @@ class ShardApp(App):
             case FindKey():
                 return await self._intake.find(call)
             case FindVersions():
+                await self._confirmer.leads(monotonic())
                 return await self._intake.versions(call)
             case ReadDetail():
                 return await self._reads.detail(call)
