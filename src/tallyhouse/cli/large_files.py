@@ -17,6 +17,7 @@ from typing import Any, BinaryIO, Protocol
 
 import msgspec
 
+from tallyhouse import limits
 from tallyhouse.cli import stray_rows
 from tallyhouse.cli.formats import END_OF_FILE, Layout, check_options, hints_for, named_format
 from tallyhouse.cli.json_files import each_value, json_records, json_values
@@ -52,11 +53,13 @@ class LargeFile:
         if (layout.format or self._named) == "parquet" or layout.records_path is not None:
             raise NeedsWholeFile
         with contextlib.closing(self._texts()) as texts:
-            self._head = ""
+            head, lines = [], 0
             for text in texts:
-                self._head += text
-                if self._head.count("\n") >= HEAD_RECORDS or len(self._head) >= HEAD_CHARS:
+                head.append(text)
+                lines += text.count("\n")
+                if lines >= HEAD_RECORDS or sum(map(len, head)) >= HEAD_CHARS:
                     break
+        self._head = "".join(head)
         is_json = self._head.lstrip().startswith(("{", "["))
         self.format = layout.format or self._named or ("jsonl" if is_json else "csv")
         try:
@@ -157,13 +160,18 @@ class _Lines:
         return each_value(self._text, self._line)
 
     def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
-        if len(self._text) > 2 * PIECE_CHARS:  # its last line may be too large an input
+        if len(self._text) > 2 * PIECE_CHARS and _most_encoded_bytes(self._text) > limits.INPUT_BYTES:
             return None
         try:
             found = _decoder(key_field, input_field).decode_lines(self._text)
         except (msgspec.DecodeError, RecursionError):
             return None
         return len(found) if key_field is None else list(map(str, map(attrgetter("key"), found)))
+
+
+def _most_encoded_bytes(text: str) -> int:
+    """A number can take nine bytes, however short it is in JSON."""
+    return len(text.encode()) + 9 * (text.count(",") + 1)
 
 
 @functools.cache
