@@ -1,7 +1,7 @@
 """History's large bodies, in plain files beside its database. SQLite would write each twice, 2 KiB at a time.
 
-A file is written once, just before the commit that refers to it, and is removed once its last row has gone. So
-it holds only bodies that will go together: those of one commit, with neighbouring keys and a like expiry.
+A file is written once, just before the commit that refers to it, and is removed once its last row has gone.
+So it holds only bodies that will go together: those of one commit, with neighbouring keys and a like expiry.
 """
 
 from pathlib import Path

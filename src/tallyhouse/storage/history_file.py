@@ -60,9 +60,10 @@ _SCHEMA = [
     "CREATE INDEX by_file ON apart (file)",
 ]
 _VERSION_2_STATEMENTS = 6
-_FIND = """SELECT group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key WHERE key = column1), 0)),
-                  group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1), 0))
-           FROM (VALUES {})"""
+_FIND = """SELECT
+    group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key WHERE key = column1), 0)),
+    group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1), 0))
+    FROM (VALUES {})"""
 _PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
 _SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND length(checked) < 4096"
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
@@ -284,7 +285,8 @@ class HistoryFile:
         keys = [row.key for row in rows]
         taken = set(self.find_all(keys))
         if not taken and len(set(keys)) == len(keys) and max(keys, default=b"") < DROP:
-            return self.put(*rows)
+            self.put(*rows)
+            return
         new: list[Row] = []
         rest: list[Row] = []
         for row in rows:
