@@ -17,6 +17,7 @@ from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.abridging import abridged
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
@@ -134,7 +135,7 @@ class Shard:
         if entry.names:
             entry.names = self.machine.names.news(entry.names, entry.clock)
         entry.numbering = self.machine.numbering
-        data = encode(entry)
+        data = encode(abridged(entry, self.machine.open))
         if not (entry.notes or entry.trails) and all(type(each) is CheckedSubmit for each in entry.commands):
             self._proposed = data, entry
         return data

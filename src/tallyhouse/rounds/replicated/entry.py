@@ -95,6 +95,7 @@ class Entry(Struct, array_like=True):
     notes: list[SeatNote] = []  # these three are applied before `seals`
     trails: dict[int, Trail] = {}  # news of rounds that keep their values: see trails.py
     widened: list[int] = []  # rounds that get another wave
+    derived: dict[int, int] = {}  # by place in `seals`: the checksum of a result that abridging.py left out
 
 
 _decoder = Decoder(Entry)

@@ -27,6 +27,7 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
+from tallyhouse.rounds import abridging
 from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
 from tallyhouse.rounds.replicated.entry import (
     Answered,
@@ -148,6 +149,7 @@ class Machine:
         for key in entry.widened:
             self._widen(self.open[key])
         if entry.seals:
+            abridging.derive(entry, self.open, self.sheets)
             self._settling.record(entry)
         for skip in entry.skips:
             self._skip(skip)

@@ -1,0 +1,54 @@
+"""Leaves a large result out of the log, if replicas can derive it from the round's values at little cost.
+
+Such a result is about as large as its values, which the log already holds. Only a Collect or a plain mean of
+a few vectors is derived. One joins bytes and the other adds and divides in a fixed order, so every processor
+gets the same, and a checksum shows that it has.
+"""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from tallyhouse.aggregates import Aggregate, Collect, VectorMean
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.rounds.replicated._sheet import RoundResults
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.sheets import contributions
+from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.wire.mesh import round_key
+
+LEAST_BYTES = 16 << 10  # of result, for each value
+MOST_VECTORS = 4  # more take longer to add than their mean takes to send
+
+
+def abridged(entry: Entry, rounds: Mapping[int, Round]) -> Entry:
+    """As it is logged."""
+    seals, derived = entry.seals.copy(), {}
+    for place, seal in enumerate(seals):
+        if seal.result and len(seal.result) >= LEAST_BYTES * (count := seal.fresh + seal.late):
+            aggregate = rounds[round_key(seal.job_id, seal.round)].spec.aggregate
+            if _is_cheap(aggregate, count):
+                seals[place], derived[place] = replace(seal, result=b""), xxh3_64_intdigest(seal.result)
+    return replace(entry, seals=seals, derived=derived)
+
+
+def derive(entry: Entry, rounds: Mapping[int, Round], sheets: Mapping[int, RoundResults]) -> None:
+    """Makes an entry's seals whole again, once its runs are on the sheets."""
+    for place, checksum in entry.derived.items():
+        seal = entry.seals[place]
+        key = round_key(seal.job_id, seal.round)
+        values = contributions(key, sheets[key].accepted_runs).values
+        result = rounds[key].spec.aggregate.combine(values, seal.fanout - seal.fresh)
+        if xxh3_64_intdigest(result) != checksum:
+            raise TallyhouseError(
+                f"the values of round {seal.round} of {seal.job!r} do not combine to its leader's result; "
+                "this node must run the same release"
+            )
+        entry.seals[place] = replace(seal, result=result)
+
+
+def _is_cheap(aggregate: Aggregate, count: int) -> bool:
+    if isinstance(aggregate, VectorMean):
+        return count <= MOST_VECTORS and not isinstance(aggregate.trim, float)
+    return isinstance(aggregate, Collect)
