@@ -12,6 +12,10 @@ from tallyhouse.storage import _append
 
 Buffer = bytes | memoryview
 
+# A write of so much leaves the cache once it is synced, and the next reuses its pages. On a virtual machine,
+# touching fresh ones took 40% of a follower's time.
+BULK_BYTES = 512 << 10
+
 
 class Folder(Protocol):
     def names(self) -> list[str]: ...
@@ -70,13 +74,19 @@ class DiskFolder:
             written = os.pwritev(descriptor, parts, offset)
             while written < sum(map(len, parts)):  # the next attempt raises the reason
                 written += os.pwrite(descriptor, b"".join(parts)[written:], offset + written)
+            if written >= BULK_BYTES:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         finally:
             os.close(descriptor)
 
     def append_and_mark(
         self, name: str, offset: int, header: bytes, body: bytes, mark: tuple[str, bytes]
     ) -> bool:
-        return _append.append_and_mark(self._prefix + name, offset, header, body, *mark)
+        is_marked = _append.append_and_mark(self._prefix + name, offset, header, body, *mark)
+        if len(body) >= BULK_BYTES:
+            with contextlib.suppress(OSError):  # the write stands
+                self.uncache(name)
+        return is_marked
 
     def path_of(self, name: str) -> str:
         return self._prefix + name

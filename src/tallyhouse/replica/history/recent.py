@@ -8,7 +8,7 @@ from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 
 MOST_SEALS = 16_384
-MOST_BYTES = 8 * limits.MIB
+MOST_BYTES = 32 * limits.MIB
 
 
 class RecentSeals:
