@@ -12,12 +12,12 @@ from msgspec.msgpack import encode
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
+from tallyhouse.rounds.abridging import abridged
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.abridging import abridged
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
