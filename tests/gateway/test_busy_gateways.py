@@ -6,10 +6,10 @@ import pytest
 from tallyhouse.gateway import _intake, lanes, results
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
 from tallyhouse.gateway.presence import inventories
-from tallyhouse.gateway.seating import news, supply
+from tallyhouse.gateway.seating import assignments, news, supply
 from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import RESULT, TICK_S, FillSeats, Terms, round_key
+from tallyhouse.wire.mesh import RESULT, TICK_S, FillSeats, Sealed, Terms, round_key
 from tests.gateway.bench import NEED, SHARD, Bench
 
 
@@ -18,6 +18,7 @@ def bench(monkeypatch):
     """Forty workers that pass for thousands."""
     monkeypatch.setattr(news, "GATHER_WORKER_S", 1.0)
     monkeypatch.setattr(news, "WIDE_HOLDS", 10)
+    monkeypatch.setattr(news, "WIDE_SEATS", 10)
     monkeypatch.setattr(results, "LEAST_ROWS", 1)
     return Bench(workers=40)
 
@@ -67,6 +68,78 @@ def test_a_seat_that_is_owed_again_is_never_put_off(bench):
     bench.frozen.clear()
     bench.run(0.05)
     assert len(bench.seats(1, "running")) == 15
+
+
+def test_workers_that_hang_up_after_their_silence_are_not_another_great_loss(bench):
+    gone = list(ask(bench, 1, 15, 30))[:12]
+    silence(bench, gone)
+    bench.rounds = {}
+    bench.gateway.connections.close_all(gone)
+    for slot in gone:
+        del bench.workers[slot]
+    bench.run(0.1)
+    assert not bench.rounds
+    bench.run(news.FAR_GATHERS * news.GATHER_S)
+    assert len(bench.seats(1, "absent")) == 12
+
+
+@pytest.mark.parametrize(("first", "is_wide"), [(0, False), (1000, True)])
+def test_a_small_part_of_a_wide_round_is_wide(bench, monkeypatch, first, is_wide):
+    monkeypatch.setattr(news, "WIDE_SEATS", 200)
+    bench.update(opened=[round_key(1, 1)], fills=[fill(bench, 1, range(first, first + 15))])
+    bench.run(0.1)
+    assert bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).is_wide == is_wide
+
+
+def fill(bench, number, seats):
+    terms = Terms(NEED, "job", None, b"\x01", *(bench.now + later for later in (0, 10 * number, 0, 90)))
+    return FillSeats(round_key(1, number), bitmaps.pack(bitmaps.of_numbers(np.array(seats))), terms)
+
+
+@pytest.mark.parametrize("last", [range(70, 73), [70, 72, 75]])
+def test_rounds_of_unequal_size_that_come_together_share_workers(last):
+    bench, dealt = Bench(workers=0), {1: range(5), 2: range(20, 29), 3: last}
+    for slot in range(1, 21):
+        bench.join(slot, zone=f"z{slot % 3}")
+    bench.run(0.1)
+    began, fills = bench.now, [fill(bench, *each) for each in dealt.items()]
+    bench.update(opened=[each.key for each in fills], fills=fills)
+    bench.run(0.6)
+    held = [(slot, task) for slot, core in bench.workers.items() for task in core.tasks.values()]
+    assert len({slot for slot, _ in held}) == 9
+    for number, seats in dealt.items():
+        zones = {task.seat: f"z{slot % 3}" for slot, task in held if task.round == number}
+        assert (
+            sorted(zones) == bench.seats(number, "running") == bench.seats(number, "reached") == list(seats)
+        )
+        told = bench.rounds[number].zones.items()
+        assert {seat: zone for zone, some in told for seat in bitmaps.numbers(bitmaps.unpack(some))} == zones
+    roster = bench.gateway.roster
+    for slot in {slot for slot, _ in held}:
+        rounds = [task.round for task in bench.workers[slot].tasks.values()]
+        assert roster.given[slot] == len(set(rounds)) == len(rounds)
+        assert roster.busy_until[slot] == pytest.approx(began + 10 * max(rounds))
+
+
+def test_seats_of_sealed_rounds_that_a_returner_brings_hold_nothing_back(monkeypatch):
+    monkeypatch.setattr(assignments, "GATHER_WORKERS", 1)
+    bench = Bench()
+    bench.ask(1, 3)
+    bench.update(sealed=[Sealed(round_key(1, 1))])
+    returner, came = bench.workers.pop(1), bench.now
+    bench.gateway.connections.close(1)
+    bench.join(4, returner)
+    bench.run(assignments.GATHER_S - 0.05)
+    assert bench.gateway.sessions[SHARD]._joining_since > came
+
+
+@pytest.mark.parametrize("jobs", [1, 40, 5000])
+def test_rows_are_picked_by_their_rounds_with_one_question_for_each(jobs):
+    rows, asked = np.zeros(9000, RESULT), []
+    rows["key"] = np.random.default_rng(jobs).integers(0, jobs, len(rows)) << 32 | 1
+    picked = lanes.of_rounds(rows, lambda key: asked.append(key) or key % 3 == 0)
+    assert (picked == (rows["key"] % 3 == 0)).all()
+    assert sorted(asked) == np.unique(rows["key"]).tolist()
 
 
 def test_a_round_with_few_workers_to_spare_is_not_wide(bench):
@@ -127,8 +200,8 @@ def test_a_ticking_gateway_rests_until_the_tick_unless_a_task_is_due(bench):
     bench.update(tick=bench.now + TICK_S)
     assert bench.gateway.rest_until(bench.now) == pytest.approx(bench.now + TICK_S)
     terms = Terms(NEED, "job", None, b"\x01", bench.now, *[bench.now + 2] * 3)
-    fill = FillSeats(round_key(1, 2), b"\x01", terms)
-    bench.update(tick=bench.now + TICK_S, opened=[fill.key], fills=[fill])
+    order = FillSeats(round_key(1, 2), b"\x01", terms)
+    bench.update(tick=bench.now + TICK_S, opened=[order.key], fills=[order])
     assert bench.gateway.rest_until(bench.now) is None
 
 

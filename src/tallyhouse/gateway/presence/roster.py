@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import groupby, islice
+from itertools import compress, groupby, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -215,8 +215,8 @@ class Roster:
         """Fill in its zones and its bench, and the pools of the workers in a mask."""
         top = slice(self.top)
         live, suspect = self.live[top], self.ready[top] & ~self.live[top]
-        present = set(np.unique(self._pool[top][self.worker[top] != 0]).tolist())
-        self._pools = {kind: number for kind, number in self._pools.items() if number in present}
+        counts = np.bincount(self._pool_places(self.worker[top] != 0)).tolist()
+        self._pools = dict(compress(self._pools.items(), counts))
         teams: dict[str, TeamCensus] = defaultdict(TeamCensus)
         numbers, sizes = defaultdict(list), self._pool_sizes(listed)
         for kind, number in self._pools.items():
@@ -242,11 +242,16 @@ class Roster:
         top = slice(self.top)
         slots = self.capacity[top].view("i2")
         free = np.clip(slots - self.busy_slots(top), 0, slots) * self.unbenched(self.able(), None)
-        pools = self._pool[top][listed]
-        numbers, workers = np.unique(pools, return_counts=True)
-        places = np.searchsorted(numbers, pools)
-        sums = (np.bincount(places, column[listed]).astype(int).tolist() for column in (slots, free))
-        return dict(zip(numbers.tolist(), zip(workers.tolist(), *sums, strict=True), strict=True))
+        places = self._pool_places(listed)
+        sums = (
+            np.bincount(places, column).astype(int).tolist() for column in (None, slots[listed], free[listed])
+        )
+        sizes = zip(self._pools.values(), *sums, strict=False)
+        return {pool: (workers, slots, free) for pool, workers, slots, free in sizes if workers}
+
+    def _pool_places(self, workers: Column) -> Column:
+        """For each worker in a mask, its pool's place in `_pools`, whose numbers rise."""
+        return np.searchsorted(np.fromiter(self._pools.values(), "i8"), self._pool[: self.top][workers])
 
     def _place_in_zones(self, connections: Iterable[int]) -> None:
         """Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each."""

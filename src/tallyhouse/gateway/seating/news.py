@@ -30,7 +30,8 @@ from tallyhouse.wire.mesh import RoundSeats, Supply
 
 GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
 GATHER_WORKER_S = 0.0001  # and for each worker
-WIDE_HOLDS = 200
+WIDE_SEATS = 200  # in a round, going by the numbers of those that are here,
+WIDE_HOLDS = 32  # which must be this many
 SOON_S = 0.05  # before a wide round may close
 NEAR_SHARE, FAR_SHARE = 0.005, 0.25  # of the workers
 FAR_GATHERS = 4
@@ -57,19 +58,25 @@ class News:
     def add(self, changes: Changes, now: float) -> None:
         for gathered, more in zip(self._changes, changes, strict=True):
             gathered.update(more)
-        self._count += len(changes.leases) - len(changes.regained)
+        count = len(changes.leases) - len(changes.regained)
         if changes.lost:
             lost = np.fromiter(changes.lost, "i8")
             lost = lost[self._lost_lease[connections_of(lost)] != lost]
             self._lost_lease[connections_of(lost)], self._lost_at[connections_of(lost)] = lost, now
+            # When a partition heals, thousands hang up whose loss has been counted already.
+            count = max(min(count, 1), count - (len(changes.lost) - len(lost)))
+        self._count += count
 
     def note_described(
         self, shard: SeatAssignments, rounds: list[RoundSeats], supply: dict[Need, Supply], now: float
     ) -> None:
         """A round whose seats were all brought from elsewhere may have any of the shard's needs."""
-        for round_ in filter(None, (shard.get(each.key) for each in rounds)):
+        for report in rounds:
+            if not (round_ := shard.get(report.key)):
+                continue
             round_.is_wide, round_.described_at, round_.changes_told = False, now, self._count
-            if len(round_.holds.seats) >= WIDE_HOLDS and not (round_.waiting or round_.panel):
+            is_large = len(round_.holds.seats) >= WIDE_HOLDS and 8 * len(report.running) >= WIDE_SEATS
+            if is_large and not (round_.waiting or round_.panel):
                 needs = [round_.need.untimed] if round_.need else supply
                 able = min((supply[need].able if need in supply else 0 for need in needs), default=0)
                 if 2 * len(round_.holds.seats) <= able:
