@@ -7,6 +7,24 @@
 #include "routes.h"
 #include "tickets.h"
 
+typedef struct PACKED { uint16_t link; Answer answer; } Routed;
+
+/* Each link's bytearray grows only once. Returns -1 with an exception. */
+static int file_answers(PyObject *answers, const Routed *routed, size_t count) {
+    size_t links = PyList_GET_SIZE(answers);
+    BUFFER(places);
+    struct { size_t count; Answer *next; } *by_link;
+    by_link = memset(reserve(&places, links * sizeof *by_link), 0, links * sizeof *by_link);
+    for (size_t at = 0; at < count; at++) by_link[routed[at].link].count++;
+    for (size_t at = 0; at < count; at++) {
+        size_t link = routed[at].link;
+        if (!by_link[link].next) by_link[link].next = (Answer *)extend(answers, link, by_link[link].count * sizeof(Answer));
+        if (!by_link[link].next) return -1;
+        *by_link[link].next++ = routed[at].answer;
+    }
+    return 0;
+}
+
 static PyObject *post(PyObject *module, PyObject *args) {
     BORROWED(results); BORROWED(outcomes); BORROWED(workers); BORROWED(watched); BORROWED(unanswered);
     BORROWED(boxes); BORROWED(filled); BORROWED(routes);
@@ -18,7 +36,7 @@ static PyObject *post(PyObject *module, PyObject *args) {
     REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
     REQUIRE(COUNT(watched, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
     REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result) && COUNT(routes, Route) == connections);
-    BUFFER(table); BUFFER(data); BUFFER(good);
+    BUFFER(table); BUFFER(data); BUFFER(good); BUFFER(routed);
     for (size_t at = 0; at < COUNT(results, Result); at++) {
         Result result = AT(results, Result, at);
         uint32_t outcome = AT(outcomes, uint32_t, at);
@@ -31,13 +49,12 @@ static PyObject *post(PyObject *module, PyObject *args) {
         AT(unanswered, int32_t, connection) -= outcome != CANCELLED;
         Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
         Route route = AT(routes, Route, connection);
-        if (route.link) {
-            Answer *answer = (Answer *)extend(answers, route.link, sizeof *answer);
-            if (!answer) return NULL;
-            *answer = (Answer){route.number, row};
-        } else
+        REQUIRE(route.link < PyList_GET_SIZE(answers));
+        if (route.link) append(&routed, &(Routed){route.link, {route.number, row}}, sizeof(Routed));
+        else
             put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
     }
+    if (routed.size && file_answers(answers, (Routed *)routed.data, routed.size / sizeof(Routed))) return NULL;
     return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(good));
 }
 

@@ -432,9 +432,9 @@ class Assignment(Struct, eq=False, gc=False):
 
     def _add_answerers(self, workers: Column) -> None:
         """Workers that have answered for seats which this gateway may not have given them."""
-        if unknown := sorted(set(workers.tolist()).difference(self.holds.workers.tolist())):
+        if len(unknown := np.unique(workers[~np.isin(workers, self.holds.workers)])):
             rest = (np.full(len(unknown), value) for value in (NO_LEASE, NO_SEAT, 0, 0))
-            self._append(Holds(np.array(unknown), *rest))
+            self._append(Holds(unknown, *rest))
 
     def _append(self, holds: Holds) -> None:
         if len(self.holds.seats):

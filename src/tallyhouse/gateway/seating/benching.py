@@ -230,9 +230,10 @@ class Benching:
                 for job, works in self._jobs.items()
                 if (current := {work: expires for work, expires in works.items() if expires > now})
             }
-        self._cards = {
-            work: card for work, card in self._cards.items() if card.deadlines or card.watched.any()
-        }
+            # No sooner, as a card is megabytes to clear, and a rare failure would need a new one each time.
+            self._cards = {
+                work: card for work, card in self._cards.items() if card.deadlines or card.watched.any()
+            }
 
     def _unstruck(self, key: int, connections: Column, now: float) -> Column:
         """One task is one strike, though both its trial and its round's seal may find it unanswered."""
