@@ -117,3 +117,4 @@ On one host the fleet, the relays and the nodes share the cores, and every fault
 1. With the fleet on 100 machines, do three 8-core nodes keep every promise in `storm-machines.toml`? If not, the nodes are at fault, and one host can show why.
 2. On 1,000, does a real network carry the 21,000 packets that a node gets at 1,500 bytes, and the 47,000 of the worst second?
 3. `wide-fleet.toml` needs about 60 cores. Do nine 8-core nodes keep every promise in it, and their budget with 5,000 relays?
+4. Does the build that will go to 1,000 machines keep every promise on three nodes of their own, in this storm and in `storm.toml`?

@@ -120,7 +120,7 @@ def nowhere():
         yield block.address
 
 
-def play(folder, monkeypatch, nowhere, seed, slots, real_one_in):
+def play(folder, monkeypatch, nowhere, seed, slots, real_one_in, on_native=None):
     """What the worker wrote and when, its record, and the turns in which it ran natively."""
     now, random, written, counts = 100.000001, Random(seed), [], Counter()
     for module in link, loop, site:
@@ -144,6 +144,8 @@ def play(folder, monkeypatch, nowhere, seed, slots, real_one_in):
         monkeypatch.setattr(link, "Line", lambda *_: worker.Line(orders.relay_of(0), 0, 1))
         relay, one = Relay(listener, plan, Random(seed)), worker.Worker(home, 1, now)
         for turn in range(TURNS):
+            if on_native and one._is_lent:
+                return on_native(home, relay, one, now)
             now += 0.3 if random.random() < 0.0003 else TURN_S
             if random.random() < 0.0003:
                 one.undergo(random.choice(SPELLS), now, now + 1)
@@ -168,3 +170,17 @@ def test_the_bytes_their_times_and_the_record_are_the_same(tmp_path, monkeypatch
     assert not never and native_turns > TURNS / 8 and len(record) > 50
     assert writes == real_writes
     np.testing.assert_equal(record, real_record)
+
+
+def test_a_frame_is_dated_after_it_is_read(tmp_path, monkeypatch, nowhere):
+    def stall_at_the_clock(home, relay, one, now):
+        def clock():
+            relay.line.send(frame(wire.HURRY))
+            return now
+
+        with relay.line, one.line.socket:
+            relay.line.send(frame(wire.BEAT))
+            home.loop.steady.read([(one.line.fd, 1)], clock)
+            return one.line.read()
+
+    assert play(tmp_path, monkeypatch, nowhere, 0, 12, 2, stall_at_the_clock) == frame(wire.HURRY)

@@ -74,7 +74,7 @@ class Steady:
     def leave(self, fd: int, /) -> tuple[Counts, list[Task], list[Task], list[Task], int]:
         """Fills the desk again. Returns all tasks, the unsent fresh and late ones, and `until_resend`."""
 
-    def read(self, ready: list[tuple[int, int]], now: float, /) -> list[tuple[int, int]]:
+    def read(self, ready: list[tuple[int, int]], clock: Callable[[], float], /) -> list[tuple[int, int]]:
         """Takes what epoll found, and returns that which is not its own."""
 
     def wake(self, now: float, most: int, /) -> bool:

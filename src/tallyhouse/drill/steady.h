@@ -174,12 +174,16 @@ static PyObject *send_away(Member *member, const char *unread, size_t unread_byt
     return done ? Py_None : NULL;
 }
 
-static PyObject *read_one(Steady *steady, int fd, double now) {
+static PyObject *read_one(Steady *steady, int fd, PyObject *clock) {
     static char data[READ_BYTES];
     Member *member = &steady->members[fd];
     fetch(member->tasks, member->count * sizeof(Plain)); /* while the kernel works */
     ssize_t size = recv(fd, data, sizeof data, 0);
-    if (size <= 0) return size && errno == EAGAIN ? Py_None : send_away(member, NULL, 0, "", 0, now);
+    if (size < 0 && errno == EAGAIN) return Py_None;
+    OWNED time = PyObject_CallNoArgs(clock); /* second, or a stall in between would start tasks early */
+    REQUIRE(time && PyFloat_Check(time));
+    double now = PyFloat_AS_DOUBLE(time);
+    if (size <= 0) return send_away(member, NULL, 0, "", 0, now);
     finish_until(steady, member, now);
     size_t taken = 0;
     int has_failure = 0;
@@ -201,16 +205,15 @@ static PyObject *read_one(Steady *steady, int fd, double now) {
 }
 
 static PyObject *steady_read(Steady *steady, PyObject *args) {
-    PyObject *ready;
-    double now;
-    if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &ready, &now)) return NULL;
+    PyObject *ready, *clock;
+    if (!PyArg_ParseTuple(args, "O!O", &PyList_Type, &ready, &clock)) return NULL;
     OWNED others = PyList_New(0);
     for (Py_ssize_t at = 0; others && at < PyList_GET_SIZE(ready); at++) {
         PyObject *event = PyList_GET_ITEM(ready, at);
         REQUIRE(PyTuple_Check(event) && PyTuple_GET_SIZE(event) == 2);
         long fd = PyLong_AsLong(PyTuple_GET_ITEM(event, 0));
         REQUIRE(fd >= 0);
-        if (fd < steady->size && steady->members[fd].worker ? !read_one(steady, fd, now) : PyList_Append(others, event)) return NULL;
+        if (fd < steady->size && steady->members[fd].worker ? !read_one(steady, fd, clock) : PyList_Append(others, event)) return NULL;
     }
     return Py_XNewRef(others);
 }

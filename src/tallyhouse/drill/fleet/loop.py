@@ -18,7 +18,7 @@ STALL_S = 0.1  # a longer turn may have made this process's workers look silent
 DIGESTED = 64  # reads in one turn, so that timers and polls run in between
 INBOX_S = 0.1  # unless they are this old: a worker must not take its own backlog for a silent node
 BATCH = 16  # workers whose objects are fetched together
-STEADY_BATCH = 64  # steady workers that share one reading of the clock
+STEADY_BATCH = 64  # steady workers whose lag is measured together
 
 T = TypeVar("T")
 Action = Callable[[Any, float], None]
@@ -120,7 +120,7 @@ class Loop:
         found, ready = self.epoll.poll(0, len(self.watchers) + 1), []
         for at in range(0, len(found), STEADY_BATCH):
             batch, now = found[at : at + STEADY_BATCH], monotonic()
-            others = self.steady.read(batch, now)
+            others = self.steady.read(batch, monotonic)
             self.lag_ms[int((now - since) * 1000)] += len(batch) - len(others)
             ready += others
         for at in range(0, len(ready), BATCH):
