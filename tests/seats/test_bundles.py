@@ -7,10 +7,12 @@ import pytest
 
 from tallyhouse import Lead, values
 from tallyhouse.aggregates import Histogram, Stats, Sum, Vote
+from tallyhouse.gateway import session
 from tallyhouse.gateway.seating import assignments
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.dispatch import STACK
 from tallyhouse.rounds.leading import open_rounds
+from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.replicated import settling
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.shard import Shard
@@ -194,3 +196,33 @@ def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, ans
     monkeypatch.setattr(settling, "LONG_RUN", 1000)
     monkeypatch.setattr(type(aggregate), "combine_few", lambda *_: None)
     assert left() == in_runs
+
+
+def test_rounds_with_large_inputs_are_bundled_by_their_bytes():
+    bench = Bench(deadline=60)
+    bench.hire("aaa", slots=64)
+    bench.submit(12, input=bytes(60_000))
+    bench.run(0.5)
+    assert list(map(len, held_at(bench, "a"))) == [4, 4, 4]
+
+
+def test_an_overloaded_leader_still_admits_rounds_in_bulk(monkeypatch):
+    bench, _ = with_rounds(1)
+    asked, holds_back = [], Overload.holds_back
+    monkeypatch.setattr(Overload, "holds_back", lambda *given: holds_back(*given) or bool(asked.append(1)))
+    bench.surroundings.start_rate = 1e6
+    monkeypatch.setattr(Overload, "_turn_off", lambda self: None)
+    submit(bench, range(2, 602))
+    assert len(bench.shards[1].machine.open) == 601 and len(asked) < 100
+
+
+def test_no_start_is_skipped_while_gateways_describe_another_jobs_many_rounds(monkeypatch):
+    bench, _ = with_rounds(300, "abc")
+    bench.job(2, input=0, every=0.2, deadline=0.5)
+    bench.run(1)
+    monkeypatch.setattr(session, "REPORT_ROUNDS", 0.1)
+    bench.elect()
+    bench.run(0.5)
+    assert not any(each.has_told_all for each in bench.shards[1].leader.sessions)
+    bench.run(3)
+    assert bench.shards[1].machine.jobs[2].skipped == 0
