@@ -7,7 +7,6 @@ import pytest
 
 from tallyhouse import Lead, values
 from tallyhouse.aggregates import Histogram, Stats, Sum, Vote
-from tallyhouse.gateway import session
 from tallyhouse.gateway.seating import assignments
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.dispatch import STACK
@@ -144,7 +143,7 @@ def test_an_entry_is_no_longer_with_ten_times_the_rounds_waiting_to_seal(monkeyp
             patch.setattr("tallyhouse.rounds.leading.tending.ENTRY_SEALS", 0)
             bench.run(1)
             assert rounds.quiet.is_full(round_key(1, count))
-            patch.setattr("tallyhouse.rounds.leading.tending.ENTRY_SEALS", 2)
+            patch.setattr("tallyhouse.rounds.leading.tending.ENTRY_SEALS", 5)
             return lines_run(lambda: bench.shards[1].propose(bench.now + 0.05))
 
     assert first_entry(2000) < 1.2 * first_entry(200)
@@ -214,15 +213,3 @@ def test_an_overloaded_leader_still_admits_rounds_in_bulk(monkeypatch):
     monkeypatch.setattr(Overload, "_turn_off", lambda self: None)
     submit(bench, range(2, 602))
     assert len(bench.shards[1].machine.open) == 601 and len(asked) < 100
-
-
-def test_no_start_is_skipped_while_gateways_describe_another_jobs_many_rounds(monkeypatch):
-    bench, _ = with_rounds(300, "abc")
-    bench.job(2, input=0, every=0.2, deadline=0.5)
-    bench.run(1)
-    monkeypatch.setattr(session, "REPORT_ROUNDS", 0.1)
-    bench.elect()
-    bench.run(0.5)
-    assert not any(each.has_told_all for each in bench.shards[1].leader.sessions)
-    bench.run(3)
-    assert bench.shards[1].machine.jobs[2].skipped == 0

@@ -8,6 +8,8 @@ from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.service import Service
 from tallyhouse.consensus.tuning import Tuning
 
+REST_TIMES = 3  # as long as a snapshot took, in which the log may grow by so many more intervals
+
 
 class Machine:
     def __init__(self, service: Service, log: Log, tuning: Tuning, random: Random) -> None:
@@ -22,7 +24,8 @@ class Machine:
         self._log = log
         self._tuning = tuning
         self._random = random
-        self._retry_at = self._scrub_at = -math.inf
+        self._retry_at = self._scrub_at = self._rested_at = -math.inf
+        self._saving_since = math.inf
         self._draw_interval()
 
     @property
@@ -50,13 +53,17 @@ class Machine:
         return not self.saving and now >= self._retry_at
 
     def next_save(self, purge: bool, now: float) -> Save | None:
+        if self.saving:
+            self._rested_at = now + REST_TIMES * (now - self._saving_since)
+        interval_bytes = self._interval_bytes * (1 + REST_TIMES if now < self._rested_at else 1)
         intervals = max(
             (self.applied - self.snapshot_index) / self._interval_entries,
-            self._log.size_bytes(self.snapshot_index, self.applied) / self._interval_bytes,
+            self._log.size_bytes(self.snapshot_index, self.applied) / interval_bytes,
         )
         due = purge or self.snapshot_wanted or intervals >= (2 if now < self.settled_at else 1)
         if not due or not self.may_save(now):
             return None
+        self._saving_since = now
         return Save(self._log.position(self.applied), self.service.snapshot(), purge)
 
     def next_scrub(self, now: float) -> Scrub | None:
@@ -81,7 +88,7 @@ class Machine:
         """Cut the log. Except in a purge, leave half an interval for a follower that is just behind."""
         index = save.position.index
         self._log.cut(min(index if save.purge else (self.snapshot_index + index) // 2, self.applied))
-        self.snapshot_index = index
+        self.snapshot_index, self._saving_since = index, math.inf
         self.snapshot_wanted = False
         self.error = ""
         self._draw_interval()

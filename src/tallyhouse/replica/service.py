@@ -16,7 +16,8 @@ from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
 
-REST_S = 0.008  # after a piece that takes about 3 ms, so that a snapshot slows the loop by a quarter at most
+REST_TIMES = 5  # as long as a piece of a snapshot took, so that it slows the loop by a sixth at most
+LONGEST_REST_S = 0.06
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ class StoredShard(Shard):
     archive: Archive
     recent: RecentSeals
     needs_purge = False
+    _rested_at = 0.0  # in the CPU time of the snapshots' thread
     _followed: Cuts | None = None  # as the archive was last told
     _coming_term: int | None = None
     _origin: Origin | None = None  # for the coming term's cut
@@ -49,7 +51,8 @@ class StoredShard(Shard):
         return flushed
 
     def rest(self) -> None:
-        time.sleep(REST_S)
+        worked_s, self._rested_at = time.thread_time() - self._rested_at, time.thread_time()
+        time.sleep(min(LONGEST_REST_S, REST_TIMES * abs(worked_s)))
 
     def restore(self, data: bytes, now: float) -> None:
         self.store()

@@ -61,7 +61,7 @@ from tallyhouse.wire.mesh import Claim, Supply
 
 ENTRY_OPENS = 200  # rounds, or panels' tags
 SMALL_SEATS = 16
-SMALL_OPENS = 3  # of so few seats, opened together, that count as one of those
+SMALL_OPENS = 2  # of so few seats, opened together, that count as one of those
 TURNS = 2  # at least, that each job in line has in one entry's openings
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
