@@ -108,6 +108,19 @@ def test_a_round_waits_for_workers_that_a_bystander_has_yet_to_report():
     assert counts(bench.seals[0]) == {"fresh": 3}
 
 
+def test_a_round_that_has_its_floor_waits_for_them_too():
+    bench = Bench(floor=0.3)
+    bench.hire("a", work_s=0)
+    bench.run(0.5)
+    after_a_report(bench, "b")
+    bench.nodes["b"].lag()  # for less than makes a gateway lagging
+    bench.hire("bb", work_s=0)
+    bench.submit()
+    bench.nodes["b"].recover()
+    until(bench, lambda: bench.seals, 0.5)
+    assert counts(bench.seals[0]) == {"fresh": 3}
+
+
 def test_inputs_that_wait_only_for_their_rate_recall_nobody():
     bench, _ = round_on_a(deadline=20, rate=0.1)
     bench.submit(2)

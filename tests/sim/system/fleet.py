@@ -39,9 +39,15 @@ class Fleet:
         return self._benched(worker, plan.id)
 
     def busy(self, worker):
-        """When all of its slots were taken, and at least one by an open round."""
-        slots = self._seen.workers[worker].slots
-        return intervals.where(lambda held: len(held) >= slots and "open" in held, self._slots_in_use(worker))
+        """When all of its slots were taken, and an open round had one or was waiting for one."""
+        seen, slots = self._seen, self._seen.workers[worker].slots
+        wanted = [(seen.started_at(seal), task.issued_at) for task, seal in self._tasks(worker) if seal]
+        unserved = [seal for round_ in seen.seals if (seal := seen.seal(*round_)).waiting]
+        wanted += [(seen.started_at(seal), seen.sealed_at(seal)) for seal in unserved]
+        return intervals.where(
+            lambda held: len(held) - ("wanted" in held) >= slots and ("open" in held or "wanted" in held),
+            self._slots_in_use(worker) + [(*span, "wanted") for span in intervals.union(wanted)],
+        )
 
     def idle(self, worker, plan):
         """When it surely was heard, had a slot free and was not benched for this job."""

@@ -7,6 +7,7 @@ from collections import Counter
 from functools import partial
 from itertools import permutations
 
+from tallyhouse.worker.dialer import Moved
 from tests.sim.system.network import RESEND_S, SYN_RETRY_S
 
 KINDS = (
@@ -28,6 +29,12 @@ WAKING_S = 1.7  # after a short cut, by which every connection has woken
 
 def _gateways(node):
     return [part for part in node.parts if part[0] == "gateway"]
+
+
+def _slip_away(worker):
+    """To another node, with no word to its gateway."""
+    worker.core.hangup = Moved([])
+    worker.end.break_off()
 
 
 class HearingFaults:
@@ -145,6 +152,51 @@ class HearingFaults:
             self.active += 1
             self._pause_workers([worker], 6.0)
             self.clock.after(self.random.uniform(0, 1.5), strike, self.network.machines[worker.visit.node])
+
+    def fault_unseen_move(self, _):
+        """A worker leaves its connection half open, and the gateway that welcomes it then lags."""
+
+        def welcomed():
+            worker.on_welcome = None
+            node = self.network.machines[worker.core.welcome.node]
+            node.hold_up(_gateways(node), 1.3)
+            self._lasting(node, lambda: None, seconds=1.3, harm="lag", overload=True, wait_s=1.3)
+
+        worker = self._victims(self._a_few)[0]
+        if worker.visit and not self.active:
+            self._busy_for(2.0)
+            worker.on_welcome, pairs = welcomed, [(worker.visit.node, worker.name)]
+            self.network.block(pairs)  # or its next write would find the connection closed
+            self.clock.after(2.0, self.network.unblock, pairs)
+            _slip_away(worker)
+
+    def fault_half_open_moves(self, _):
+        for worker in self._victims(self._some):
+            if worker.visit:
+                _slip_away(worker)
+
+    def fault_death_before_a_lag(self, node):
+        """A worker's gateway is held up just before it would have noticed."""
+
+        def hold_up():
+            node.hold_up(_gateways(node), 1.45)
+            self._lasting(node, lambda: None, seconds=1.45, harm="lag", overload=True, wait_s=1.45)
+
+        worker = self._victims(self._a_few)[0]
+        if worker.visit and not self.active:
+            self._busy_for(2.5)
+            self._replace_workers([worker], lambda one: one.die(resets=False))
+            self.clock.at(self.seen.heard[worker.name][-1] + 0.75, hold_up)
+
+    def fault_stall_through_loss(self, node):
+        """A worker stalls for over 3 s, while the frames of half of its node's others keep coming late."""
+        if not self.active:
+            self._busy_for(4.5)
+            self._pause_workers(stalled := self._victims(self._a_few)[:1], 4.0)
+            others = [one for one in self.world.workers if one.visit and one.visit.node == node.name]
+            late = [one for one in others if one not in stalled][::2]
+            for step in range(5):
+                self.clock.after(0.8 * step, self._cut_workers, late, [node], [-1], 0.4)
 
     def _blink(self, node):
         node.kill(_gateways(node))

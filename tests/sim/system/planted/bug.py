@@ -19,6 +19,7 @@ class Story(NamedTuple):
     faults: tuple[str, ...]
     setting: Any = nullcontext  # makes a context that brings bugs out, in which the right code is still right
     excused: str = "$^"  # a pattern for the findings that the setting itself causes
+    check: Any = None  # yields findings from what was seen, by a rule that holds only in so narrow a story
 
     def but(self, *faults, **work):
         return self._replace(workload=self.workload._replace(**work), faults=faults or self.faults)
@@ -26,16 +27,19 @@ class Story(NamedTuple):
     def under(self, setting, excused="$^"):
         return self._replace(setting=setting, excused=excused)
 
+    def expecting(self, check):
+        return self._replace(check=check)
+
     def findings(self, seed):
         """The number of a promise and a text, for each breach that this seed shows."""
         try:
             with self.setting():
-                simulate(seed, only=self.faults, workload=self.workload)
+                seen = simulate(seed, only=self.faults, workload=self.workload)
         except Broken as broken:
             return [found for found in broken.findings if not re.search(self.excused, found[1].split(":")[0])]
         except Exception as error:  # one of the product's own guards came first
             return [(0, repr(error))]
-        return []
+        return [(4, text) for text in self.check(seen)] if self.check else []
 
 
 class Bug(NamedTuple):
