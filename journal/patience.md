@@ -153,3 +153,12 @@ A new leader has no names from a gateway that died with the last one. Gateways c
 
 An unacknowledged last attempt stays in the base if a worker that has reconnected is on the roll with no seat. That may be another worker than the task's, which
 costs a `partial`. Keeping every such seat would have done so in each death wave.
+
+## Seats that were unknown for too long
+
+- **`uneven.toml --scale 0.12 --tls --relay 100`.** A relay's report has room for only a short silence, so a dead worker behind one always seemed newly silent, until it was dropped after 15 s.
+  About 20 vacant seats of 500 were always unknown. The gateway now dates a silence once. Seven seals broke the audit's rule before and none after, in one run each on four busy cores.
+- **`many-slow-rounds.toml`.** Each followed a handover that balanced load, which starts the patience again. This is not mended. The log would need the start of each wait, and the next leader the clock's stops.
+
+Two waits exceed the 3 s that a closed connection is promised, and both were kept. A gateway that keeps restarting holds any wait for up to three graces, since the worker may be dialling it.
+The clock also stands still while the cluster is deaf.

@@ -529,12 +529,36 @@ relay had thawed, and a relayed worker's seat that left the base 28 ms before it
 There are now 54 planted bugs, and each takes a few short seeds. The simulator is no faster. Its profile is flat and nearly all the product's, and turning off
 the garbage collector gained nothing.
 
-Ten guards can still be switched off, one at a time, with no finding or almost none in 100 aimed seeds:
+### The last ten guards
 
-| Guard | Probably because |
+Ten guards could still be switched off, one at a time, with no finding. None proved needless. The general checkers must allow much after any fault, so a story may now bring a stricter
+rule of its own, and a setting that stands for load. Each figure is of one survey.
+
+| Guard | Story | Seeds that catch its removal |
+| --- | --- | --- |
+| The horizon | A worker leaves a connection half open, and its next gateway lags | 7 of 12 |
+| A lagging gateway's seats are unknown | A worker dies just before the lag | 5 of 10 |
+| Every seat is held through an outage | All nodes restart, dials are slow, and the patience is 0.1 s | 4 of 10 |
+| An awaited seat is reserved | Workers move, and no seat may run twice | 7 of 10 |
+| A free attempt after a cut | One attempt, and no seat may be silent | 9 of 10 |
+| Workers that are counted twice | Busy workers move with no word | 9 of 10 |
+| The stop for lossy networks | A stall of 4 s beside late frames | 10 of 10 |
+| Waiting for unread results | One report in each entry, and workers that answer and leave | 8 of 12 |
+| A starved gateway's word | It reports every 2.2 s | 7 of 10 |
+| Allowing for bystanders | None. It covers 0.2 s, and the checkers count a new worker only after 0.5 s. | A story in `tests/seats` fails without it. |
+
+### Seeds that failed
+
+About 3,100 more seeds, and several runs of the test slice under other timings, gave eleven failures. Each was traced.
+
+| Finding | At fault |
 | --- | --- |
-| A starved gateway's word that it is slow; the stop for lossy networks; waiting for unread results | The simulator has no cost of CPU and no loss of single packets. |
-| The horizon; calling a lagging gateway's seats unknown; allowing for bystanders; holding every seat through an outage | Patience covers the same moments, unless it is almost none, and then the checker demands nothing. |
-| Reserving an awaited seat; a free attempt after a cut; workers that are counted twice | They save attempts or tell waiting from unknown, and the seat is owed either way. |
+| A count was one too high after a split | The product. Each census of a backlog was allowed 5% of drift, which added up to 0.2 s in 4 s. |
+| A queue waited 10 s for a worker that had long gone | The product. A relay can tell of only a short silence, so the gateway's date for it kept moving. |
+| `complete` without a worker, 3 s after an outage | The product. That grace ran on while every replica was frozen. |
+| A third attempt of two | The product. A worker that died while its relay was told to move passed for drained. |
+| A living worker's seat was silent (two) | The checker. It renewed the patience of a worker that had come back and then fallen silent. |
+| A spare worker was not awaited | The fault. It reset a dead worker's connection, which the checker could not know. |
+| An input waited (four) | The checker. It did not know that a queue waits for awaited workers, or for a slot that an open round is waiting for. |
 
-So the simulator does not guard those. Some may no longer be needed.
+So about one seed in 600 failed, and the test slice has 700. Any change of timing can still turn one red.
