@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from tests.promises import backups, faults, report
+from tests.promises.check_answers import CLOCK_S
 from tests.promises.check_queues import RATE_S
 from tests.promises.record import Record, read_folder
 from tests.promises.test_checker import first
@@ -24,7 +25,9 @@ def run_a_cancelled_round(lines):
 
 
 def cancel_and_go_on(lines):
-    told = first(lines, "enqueued", lambda job, _, round, *__: (job, round) == ("rated", 20))[5]
+    """The input is made to have waited, as none does if its driver is slower than the job's rate."""
+    told = Record(lines).starts["rated", 1] - 2 * CLOCK_S
+    first(lines, "enqueued", lambda job, _, round, *__: (job, round) == ("rated", 1))[4:] = told, told
     lines.append(["cancel", "rated", None, told + 0.001, told + 0.002])
 
 

@@ -185,7 +185,8 @@ def check_work_goes_on(cluster, client):
         assert [(s.key, s.value) for s in seals] == [("first", 12), (None, 15), ("second", 12), (None, 15)]
         periodic = client.job("periodic")
         later = periodic.seals(after=periodic.info().opened, timeout=WAIT_S)
-        assert next(seal for seal in later if seal.status == "complete").value == 3
+        whole = next(seal for seal in later if seal.status == "complete")
+        assert (whole.fresh, whole.value) == (3, 3 + whole.late)
     with new_workers(cluster, "later"):
         many = client.job("many")
         many.seal(260, timeout=WAIT_S)
