@@ -213,3 +213,16 @@ def test_an_overloaded_leader_still_admits_rounds_in_bulk(monkeypatch):
     monkeypatch.setattr(Overload, "_turn_off", lambda self: None)
     submit(bench, range(2, 602))
     assert len(bench.shards[1].machine.open) == 601 and len(asked) < 100
+
+
+def test_a_snapshot_copies_only_unread_rounds_and_lets_each_go_once_it_is_read():
+    bench, workers = with_rounds(10)
+    machine = bench.shards[1].machine
+    frozen = machine.jobs.originals.freeze(machine.rounds, machine.sheets)
+    reading = frozen.read()
+    for _ in range(4):
+        next(reading)
+    submit(bench, range(11, 21))
+    answer(bench, workers)
+    assert len(bench.seals) == 20 and len(frozen._kept) == 6
+    assert not next(reading)[0].sealed and len(frozen._kept) == len(frozen.rounds) == 5

@@ -123,15 +123,18 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
             _in_pieces(((queued, queued.size) for queue in queues for queued in queue), rest),
             replace(definitions, uses=definitions.uses[: len(specs)]),
             _in_pieces(_parts(frozen, places), rest),
-            _in_pieces(
-                (((at, *item), 0) for at, theirs in enumerate(labels) for item in theirs.items()), rest
-            ),
+            _in_pieces(_labels(labels), rest),
         )
         out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)  # as freeing `bytes` would take 80 ms at 320 MiB
         _write(out, (FORMAT, body))
         return memoryview(out)[: out.tell()]
 
     return finish
+
+
+def _labels(labels: list[dict[bytes, tuple[int, bytes]]]) -> Iterator[tuple[Any, int]]:
+    """It empties these copies, so that nothing is left to be freed in one go."""
+    return (((at, label, own.pop(label)), 0) for at, own in enumerate(labels) for label in list(own))
 
 
 def _parts(frozen: Frozen, places: dict[int, int]) -> Iterator[tuple[Any, int]]:
