@@ -86,6 +86,8 @@ So the CPU is 0.7 of what it was, where the aim was 0.4, and p99 is 86 ms above 
 
 ## What is left
 
+[The storm's slowest rounds](storm-tail.md) goes on from here.
+
 - The nodes' CPU is now mostly the replicas': the event loop, the log's threads, and 0.5 ms for each seal.
 - Some workers still dial the nodes at a failover, and a handshake in progress still holds the greeted time back by 0.7 s.
 - Without relays, gateways are busy with system calls, and one run in the trace had a p99 of 1,468 ms. A worker that died between its hello and its inventory held the
