@@ -14,7 +14,7 @@ virtual machine, in ms from the old leader's last commit:
 | Frozen, two shards | 72, 74 | 79, 79 | 85, 87 | 129, 161 | 12 to 46 |
 
 **I expected the election to be the slow part, and it is not.** Its floor is 68 ms of silence, or the 35 to 65 ms in which the kernel closes a dead
-process's sockets, and then three syncs. The rest was the new leader's own CPU. A sampling profile of its first second, on five busy cores:
+process's sockets, and then three syncs. Much of the rest was the new leader's own CPU. A sampling profile of its first second, on five busy cores:
 
 | Work | Share |
 | --- | --- |
@@ -43,6 +43,23 @@ process's sockets, and then three syncs. The rest was the new leader's own CPU. 
 \* The host's speed drifted by 30%, but in one run of `tools/storm/light.py` the three leaders agree within 1%. So a change was undone on one shard alone,
 and the shards took turns over three runs.
 
+## Together
+
+The storm's faults packed into 32 s, with TLS and relays of 400, under the meter and unaudited. The freeze takes two shards' leaders. It is **one run each**,
+and the second build also has other work on gateways and history. Its host was the busier.
+
+| | Failover of the frozen shards, ms | Of the killed one | Slow entries in each one's first 1.5 s | p99, ms | Replicas' cores |
+| --- | --- | --- | --- | --- | --- |
+| Before | 163, 277 | 158 | 14, 13, 14 | 1,302 | 3.23 |
+| After | 125, 135 | 223 | 5, 5, 13 | 1,120 | 3.01 |
+
+Those counts include a term's first three entries. So a freeze is mended sooner, and the kill, which comes with a flood, is not: its leader still makes entries
+of 600 to 850 KB in 50 ms each. An earlier comparison of three runs each, without the changes to looks, showed nothing, as five of them had a starved host:
+p99 was 1,625, 1,155 and 1,713 ms before, and 1,456, 1,280 and 1,455 after.
+
+With each node held to two cores (`tools/storm/held.py`), one audited run of the whole storm broke no promise. It skipped 27 starts, where 0.3.0 under the
+light fleet skipped 130 to 215. Its p99 was 1,346 ms and its failover 625, on 4.3 cores.
+
 ## Why the replicas' CPU did not halve
 
 A calm tick costs a shard 12.8 ms: 8.7 on the leader and 2.1 on each follower. The leader's seals are 1.3 ms, calls 0.9, deciding 0.85, reports 0.7,
@@ -69,3 +86,10 @@ Their leaders sealed 222,000 to 301,000 results a second, but for that fifth, wh
 **The late seals are late on their way to the reader.** The tool counted 212 at 600 jobs, and 530 and 800 at 1,200. A starved front or leader misses its beats,
 so hundreds of long polls and submits are cancelled and moved: up to 3,600 polls in 3 s. Seals then took 2 to 4 s to arrive, against 0.2 s otherwise.
 No rule of admission bears on that. Calls must move in batches, or not at all while every node is slow.
+
+| Jobs, on a busy host, one run each | 100 | 200 | 300 | 600 | 1,200 | 1,200 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Thousands of results a second that reached readers on time | 91 | 182 | 258 | 306 | 130 | 138 |
+
+One run of `starved.toml` on a quiet host had 172 late seals, the first as every node began to starve. Two live counts lacked a tenth of the workers while one
+gateway stopped for 1.3 s at a time. Neither was traced. It broke no other promise, and held its bounds.
