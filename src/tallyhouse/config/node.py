@@ -173,14 +173,15 @@ class NodeConfig:
     def authorize(self, token: str, view: View, *roles: str) -> Token:
         """The token's claims, if it may act as one of the roles. With none named, any role will do."""
         claims = tokens.verify(self.secret, self.cluster, token)
-        tokens.permit(claims, view.revoked, *roles)
         if claims.role != "node":
             self._check_trial_is_over(view)
+        tokens.permit(claims, view.revoked, *roles)
+        if claims.role != "node":
             self.accepted.add(claims)
         return claims
 
     def _check_trial_is_over(self, view: View) -> None:
-        """Another cluster's view would lack this one's revocations."""
+        """Another cluster's view would have the wrong revocations."""
         if not self.accepted and view.version and not self.requires_checksum:
             raise Unavailable(
                 f"node {self.name} serves no client until the catalog's leader confirms the view that an "

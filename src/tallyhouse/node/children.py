@@ -38,6 +38,7 @@ class Children:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._children: dict[str, Child] = {}
+        self._is_restarting = False
 
     @property
     def names(self) -> set[str]:
@@ -48,9 +49,16 @@ class Children:
         """When `converge` next has something to do, unless a child exits first."""
         return min((child.due for child in self._children.values()), default=math.inf)
 
+    def restart_all(self) -> None:
+        """None starts until all have ended, so a new one may assume that no old one is still serving."""
+        self._is_restarting = True
+
     def converge(self, wanted: Mapping[str, Main]) -> None:
         """Start what is wanted and stop what is not. Two processes never run under one name."""
         self._reap()
+        self._is_restarting &= any(child.pid for child in self._children.values())
+        if self._is_restarting:
+            wanted = {}
         for name in wanted:
             self._children.setdefault(name, Child())
         for name, child in list(self._children.items()):

@@ -57,7 +57,7 @@ def serve(config: NodeConfig) -> None:
             if received in STOP_SIGNALS:
                 break
             if received == watcher.VIEW_REPLACED:
-                children.converge({})
+                children.restart_all()
             if received == MORE_GATEWAYS:
                 gateways = config.gateways
             if received in (watcher.VIEW_SAVED, watcher.VIEW_REPLACED, MORE_GATEWAYS):
