@@ -1,4 +1,25 @@
-"""The kinds of work that a seed may run: random jobs, and what a handler answers for each."""
+"""The kinds of work that a seed may run: random jobs, and what a handler answers for each.
+
+- `brisk`: Deadlines of 0.1 to 1 s, overlapping rounds, and mostly enough slots.
+- `scarce`: Jobs compete for workers of 1 or 2 slots, and inputs come in bursts.
+- `cancels`: Most inputs are cancelled as they run.
+- `long`: Deadlines of 4 to 30 s, and many workers take seconds over every task.
+- `unlike`, `queued`, `bulky`: As `long`, but beside a job with a short deadline, with one slot for each
+  worker, or with large values.
+- `aimed`: Every round needs every worker. One is slow, and faults strike it, its relay or its node.
+- `crowd`: 24 to 64 workers, on up to 12 relays.
+- `whole`: Only on request: no worker fails and none is spare, so every seal must have them all.
+- `throng`, `full`, `overlapping`, `straggling`, `split`: Only on request: up to 250 workers, three kinds of
+  round that need every busy or slow worker, and a split of five nodes.
+
+Each seed also draws its faults from one mix:
+
+- `any`: A random subset of all.
+- `outages`: Losses of the majority, and two ways to lose a node or workers.
+- `gentle`: Lost leaders and workers, and gateways that move their workers, starve or stop in good order.
+- `workers`: Mostly those of workers.
+- `hearing`: Only on request: lost packets, and gateways that freeze, lag or hear no worker.
+"""
 
 import math
 from typing import NamedTuple
