@@ -58,3 +58,13 @@ def test_under_a_shared_limit_a_seat_moves_only_within_its_attempts_and_nobody_i
     bench.run(9)
     assert sum(len(set(each)) for each in calls) == 5 * 3
     assert [counts(seal) for seal in bench.seals] == [{"running": 1}] * 5
+
+
+def test_a_new_leader_does_not_move_a_seat_as_often_again():
+    bench = Bench(fanout=1, deadline=12)
+    calls = [limit(bench, worker) for worker in bench.hire("abcabc")]
+    bench.submit()
+    bench.run(3)
+    bench.elect()
+    bench.run(6)
+    assert sum(map(bool, calls)) == 3

@@ -145,6 +145,11 @@ class Attempts:
         return self._retries.at_least(1, self._seats)
 
     @property
+    def at_last_worker(self) -> Bitmap:
+        """As many workers have had it as it has attempts, whether or not each used one."""
+        return self._numbers.at_least(self._allowed - 1, self._seats)
+
+    @property
     def offered(self) -> Bitmap:
         """A worker that could have answered may have had it."""
         return self.sent & ~self.handed_back | self.retried

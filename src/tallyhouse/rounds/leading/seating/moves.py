@@ -10,13 +10,12 @@ worker is benched.
 """
 
 from collections.abc import Container, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.gateways import Session
-from tallyhouse.rounds.leading.seating.attempts import Counts
 from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.rounds.leading.seating.panel_offers import PanelOffers
 from tallyhouse.wire.bitmaps import Bitmap, pack
@@ -31,7 +30,6 @@ KEPT_ROUNDS = 1024  # before those that have closed are dropped
 class _Seats:
     refused: Bitmap = 0  # at their present workers
     moved: Bitmap = 0  # and neither refused nor answered since
-    moves: Counts = field(default_factory=lambda: Counts([]))
 
 
 class Moves:
@@ -45,7 +43,7 @@ class Moves:
     def note_retries(self, open_round: OpenRound, seats: Bitmap, offers: Offers | PanelOffers) -> None:
         key, table = open_round.round.key, open_round.seats
         state = self._by_round.get(key) or self._add(key)
-        again = seats & state.refused & ~state.moves.at_least(open_round.round.spec.attempts - 1, seats)
+        again = seats & state.refused & ~table.attempts.at_last_worker
         state.refused |= seats
         if state.moved & seats:
             state.moved &= ~seats
@@ -57,7 +55,6 @@ class Moves:
         moving = offers.with_workers(open_round, promised, again & labels.running & ~table.attempts.spent)
         state.refused &= ~moving
         state.moved |= moving
-        state.moves.add_one(moving)
         for session in self._sessions:
             if (share := table.shares.get(session.number)) and (theirs := share.running & moving):
                 session.next_update.recalls.append((key, pack(theirs)))
