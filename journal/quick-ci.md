@@ -20,3 +20,36 @@ I expected the first stage to take 100 s. It takes about 230, of which the sanit
 The test of flipped bytes in a history failed about one time in eight on busy cores. I guessed at a slow disk, and then that a write still running had found more damage.
 A change for the second guess still failed 9 runs of 40. The test's helper cancelled one archive and waited for it, and in that wait the other started a write.
 With all cancelled first, 24 runs of 24 passed.
+
+## Getting back under 12 minutes
+
+New tests brought it to 774 s: about 90 for builds, 280 for the first stage and 405 for the second. The second is bound by its work, not by its longest test.
+On a busy host its main step had 5,050 test-seconds for 12 processes, of which 870 were set-up. The gains below are estimates from that run. None was timed by itself.
+
+| Change | Gain |
+| --- | --- |
+| One install before the first stage, where there were three in a row. The examples' libraries get an environment of their own, built meanwhile. | 55 s |
+| Three tests that only wait, for 444 s in all, run beside the 12 processes. That adds three idle clusters to their 17 cores. | 35 s |
+| Tests that share a cluster run in one process. Before, each process started its own. | 10 s, and 50 on the newest Python |
+| The simulator and the sanitizers run side by side, so neither waits for the other's last test. | 20 s |
+
+| Tried and dropped | Result |
+| --- | --- |
+| No stack traces for AddressSanitizer's allocations | 94 CPU-seconds against 96 for one file, which takes 33 without the sanitizers. |
+| Compiling the native modules in parallel | I guessed that they were the build's cost. Resolving the examples' libraries took 35 s of 57, and setuptools calls the setting experimental. |
+| Stepping idle gateways less often in `tests/seats` | Not built. Counting supply is 40% of one file's time, but the stories would change. |
+
+## Intermittent failures
+
+The real-process tests ran in a loop for an hour, four or five at once on three cores. That is about twice CI's density.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `map` ran no canaries | The product: just after a job's creation, only some gateways had counted its workers, so one version was unseen. | The call waits for the others. |
+| A seat had four workers and three attempts | The product: a new leader counted a refused seat's moves from zero. | It goes by the log. |
+| A client was answered by a server that had stopped | Probably another test's server, on the freed port. Three tests gave up ports that they still needed. | They keep them. |
+| A planted cancel was not caught | No input had waited, as the driver was slower than the job's rate. | The plant makes one wait. |
+| A periodic sum was 6, not 3 | It rightly held late work. | The test counts that. |
+
+These failed only on starved cores, and their bounds stand: the grading run, whose poison's neighbours take about 4 s of their 5 on a busy host; the rewards example, which
+takes 2.6 s of 4; and the queues' trial, whose backup must end while a 20 s input still runs.
