@@ -33,6 +33,8 @@ On a busy host its main step had 5,050 test-seconds for 12 processes, of which 8
 | Tests that share a cluster run in one process. Before, each process started its own. | 10 s, and 50 on the newest Python |
 | The simulator and the sanitizers run side by side, so neither waits for the other's last test. | 20 s |
 
+Together they gave 677 s in one run, with about 250 more tests. The sanitizers then ended 76 s after the rest of their stage, so they were given two more cores.
+
 | Tried and dropped | Result |
 | --- | --- |
 | No stack traces for AddressSanitizer's allocations | 94 CPU-seconds against 96 for one file, which takes 33 without the sanitizers. |
