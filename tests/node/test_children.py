@@ -2,6 +2,7 @@ import itertools
 from types import SimpleNamespace
 
 from tallyhouse.node import children
+from tallyhouse.node.children import MAX_BACKOFF_S, STEADY_S, Child
 
 
 def test_a_restart_of_all_starts_none_beside_one_that_is_slow_to_stop(monkeypatch):
@@ -31,3 +32,15 @@ def test_a_restart_of_all_starts_none_beside_one_that_is_slow_to_stop(monkeypatc
     del running["front"]
     node.converge(wanted)
     assert running == {"front": 3, "watcher": 4}
+
+
+def wait_after(child, life):
+    child.ended(child.started + life)
+    return child.due - child.started - life
+
+
+def test_only_a_crash_loop_backs_off():
+    child = Child()
+    waits = [wait_after(child, 1) for _ in range(12)]
+    assert waits[0] == 0 < waits[1] < waits[2] and waits[-1] == MAX_BACKOFF_S
+    assert wait_after(child, STEADY_S) == 0
