@@ -93,3 +93,5 @@ Seats of sealed rounds that a returner brings no longer hold the greeted time ba
   Gateways then sent 17,900 descriptions a second. The last change above is aimed at those, and has not been measured there.
 - A new leader awaits even the workers that their relays have long called silent, and 170 ms of the greeted time's lag is inventories gathering.
 - In the quiet run, 49 rounds of one shard took about 990 ms around the 25th second, with some seats dealt again and entries of 66 ms. That is untraced.
+- On five cores of a busy host, at `--scale 0.12 --tls --relay 100`, the audit finds seats that stayed unknown past their patience. `uneven.toml` had 3 such seals before these changes
+  and 1 after, with the fleet 240 ms behind. With it 1,107 ms behind there were 95, besides 50 late seals and 38 skipped starts. `storm.toml` had 51, and was not run so before. None is traced.
