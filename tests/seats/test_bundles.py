@@ -226,3 +226,15 @@ def test_a_snapshot_copies_only_unread_rounds_and_lets_each_go_once_it_is_read()
     answer(bench, workers)
     assert len(bench.seals) == 20 and len(frozen._kept) == 6
     assert not next(reading)[0].sealed and len(frozen._kept) == len(frozen.rounds) == 5
+
+
+@pytest.mark.parametrize(("backlog_s", "sheds"), [(2.5, False), (6, True)])
+def test_only_a_lasting_backlog_of_descriptions_sheds_starts(monkeypatch, backlog_s, sheds):
+    bench = Bench(input=0, every=0.2, deadline=0.5)
+    bench.hire("abc", work_s=0.01, slots=8)
+    bench.run(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(assignments.SeatAssignments, "has_unreported", True)
+        bench.run(backlog_s)
+    bench.run(1)
+    assert bool(bench.shards[1].machine.jobs[1].skipped) == sheds
