@@ -59,7 +59,9 @@ overdue seals, failover and unknown seats. Inputs of 16 KiB were not measured.
 - **Looks at waiting seats had a second job.** They made the leader measure a gateway's lag every 20 ms, and not every 40. Without them a lagging gateway was trusted sooner, in 4 seeds of 8. The leader now keeps that pace while any seat is untried.
 - **Raising a limit changes what an old log means,** since replicas refuse commands as they apply them. Each raised limit keeps its old value for entries of format 4.
 
-## What is left
+## What was left
+
+[Bundles](bundles.md) took up most of this.
 
 - 10,000 rounds a second needs the trial's other half: one sheet, one record and one order to a gateway for each bundle. A round still costs three rows of history and its own messages.
 - A leader that is offered more than it can seal falls further behind. One suspect is `FullRounds.seal`, which goes through its whole backlog for each entry: 35 ms at 70,000.
