@@ -52,9 +52,10 @@ def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(
     async def flood():
         async with th.aio.connect(shared.profile()) as client:
             job = await client.job(flooded.name)
-            inputs, outcomes = range(limits.QUEUED_INPUTS + 6000), []
-            for start in inputs[::16_000]:  # each is over what a node holds at once
-                wave = map(job.submit, inputs[start : start + 16_000])
+            outcomes = []
+            while (await job.info()).submitted <= limits.QUEUED_INPUTS:
+                assert len(outcomes) < 20 * limits.QUEUED_INPUTS
+                wave = map(job.submit, range(16_000))  # over what a node holds at once
                 outcomes += await asyncio.gather(*wave, return_exceptions=True)
             return outcomes
 
@@ -64,7 +65,7 @@ def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(
             assert other.submit(0).result(30).value == 1
     kinds = Counter(map(type, outcomes.result()))
     assert kinds.keys() - {th.Overloaded} == {th.aio.Round}
-    assert kinds[th.aio.Round] == flooded.info().submitted
+    assert kinds[th.aio.Round] == flooded.info().submitted > limits.QUEUED_INPUTS
     flooded.delete()
 
 

@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import json
 
@@ -203,6 +204,30 @@ def test_a_revoked_token_ends_its_stream_and_is_refused(shared, client):
 def test_a_bad_url_is_refused_in_json(api, method, url, status):
     reply = api.open(method, url)
     assert (reply.status, json.load(reply).keys()) == (status, {"error", "message"})
+
+
+def test_a_stream_in_any_order_gives_answers_behind_a_slow_round_and_resumes_with_no_gap(api, crew):
+    async def answer(task, number):
+        await asyncio.sleep(600 * (task.input == 2))
+        return task.input
+
+    def stream(**headers):
+        reply = api("GET", EVENTS, job=job.name, ordered="false", headers=headers)
+        return (each for each in events(reply) if each[0])
+
+    crew.hire(answer, count=1)
+    job = crew.job(th.Sum(), fanout=1, deadline=600)
+    first = stream()
+    for number in range(1, 5):
+        job.submit(number, key=number)
+    early = list(itertools.islice(first, 3))
+    assert sorted((seal["round"], seal["value"]) for _, _, seal in early) == [(1, 1), (3, 3), (4, 4)]
+    assert early[-1][1] == f"{job.id}-1"
+    job.cancel(running=True)
+    job.close()
+    assert [(name, data.get("round")) for name, _, data in first] == [("seal", 2), ("end", None)]
+    resumed = stream(**{"Last-Event-ID": early[-1][1]})
+    assert [data.get("round") for _, _, data in resumed] == [2, 3, 4, None]
 
 
 def test_a_stream_over_tls_resumes_on_other_nodes_with_no_gap_or_repeat():
