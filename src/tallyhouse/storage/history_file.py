@@ -64,8 +64,11 @@ _FIND = """SELECT
     group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key WHERE key = column1), 0)),
     group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1), 0))
     FROM (VALUES {})"""
+_DELETE = "DELETE FROM records WHERE seq IN (VALUES {})"
 _PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
 _SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND length(checked) < 4096"
+_SMALL_DUE = """SELECT seq, key, due, checked FROM records WHERE length(checked) < 4096
+    AND seq IN (SELECT seq FROM records INDEXED BY by_due WHERE due <= ? LIMIT ?)"""
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
@@ -267,6 +270,14 @@ class HistoryFile:
         if row and row.due > now:
             raise Damaged("the expiry index is wrong")
         return row
+
+    def delete_small_due(self, now: float, limit: int) -> int:
+        """Of the first rows whose time has come, the plain and small ones. Returns their count."""
+        rows = [_row_of(*found) for found in self._run(_SMALL_DUE, now, limit)]
+        seqs = [row.seq for row in rows if row.body and row.due <= now and not row.key.startswith(DROP)]
+        if seqs:
+            self._run_on_rows(_DELETE, 1, [*seqs])
+        return len(seqs)
 
     def find_all(self, keys: list[bytes]) -> dict[bytes, int]:
         """The number of each of these keys that is there."""

@@ -12,6 +12,7 @@ from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListK
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
 STEP_BYTES = 8 << 20  # deleted in one commit, which moves as much again through the WAL. Passed by one row.
 STEP_ROWS = 1024
+SINGLE_ROWS = 64  # of those, that are left for large rows and drop orders
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
 ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
@@ -114,6 +115,7 @@ def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]
 
 def expire(step: Step, now: float) -> None:
     """Delete what has expired or been dropped, until the step is full."""
+    step.rows += step.file.delete_small_due(now, STEP_ROWS - SINGLE_ROWS)
     while not step.is_full and (row := step.file.first_due(now)):
         if row.key.startswith(DROP):
             _carry_out(step, row, now)
