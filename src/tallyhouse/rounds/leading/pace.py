@@ -21,9 +21,6 @@ PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs 
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
 RESPITE_S = 1.0  # so there are none for this long
-BULK_BYTES = 512 << 10  # of values or inputs. They cost more than their entry, so gathering saves little,
-BULK_S = 0.1  # and for this long
-BULK_PACE_S = 0.002  # entries are this close
 OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
 FIRST_S = 0.3  # of a term, in which rounds and calls are late already,
 FIRST_PACE_S = 0.006  # so entries are at most this far apart
@@ -36,7 +33,7 @@ class Pacer:
         self.next_entry = clock
         self.tick: float | None = None
         self._machine, self._surroundings = machine, surroundings
-        self._slowest, self._bulk_ends = math.inf, -math.inf
+        self._slowest = math.inf
         self._awaited: set[int] = set()
         self._misses, self._respite_ends = 0, -math.inf
         self._led_at = self._hasty_at = clock
@@ -46,15 +43,8 @@ class Pacer:
         spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
         self._slowest = min(spans, default=math.inf) / 10
 
-    def note_bytes(self, size: int, clock: float) -> None:
-        """Of the values, or the inputs, in an entry."""
-        if size >= BULK_BYTES:
-            self._bulk_ends = clock + BULK_S
-
     def pace(self, clock: float) -> float:
         """Batches gather for longer when many rounds share them, and when those can afford the wait."""
-        if clock < self._bulk_ends:
-            return min(self._slowest, BULK_PACE_S)
         if (
             self._surroundings.start_rate < math.inf
         ):  # overloaded; small batches would use up what shedding saves
