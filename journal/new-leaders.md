@@ -60,6 +60,9 @@ p99 was 1,625, 1,155 and 1,713 ms before, and 1,456, 1,280 and 1,455 after.
 With each node held to two cores (`tools/storm/held.py`), one audited run of the whole storm broke no promise. It skipped 27 starts, where 0.3.0 under the
 light fleet skipped 130 to 215. Its p99 was 1,346 ms and its failover 625, on 4.3 cores.
 
+A minute of the full calm load, with the nodes and the light fleet on five cores, had no election and no trial. Two more, while the shared host's load average was over 100,
+skipped starts and had 7 and over 20 changes of leader. `storm-small.toml` without its faults takes 0.88 core, as 0.3.0 does beside it.
+
 ## Why the replicas' CPU did not halve
 
 A calm tick costs a shard 12.8 ms: 8.7 on the leader and 2.1 on each follower. The leader's seals are 1.3 ms, calls 0.9, deciding 0.85, reports 0.7,
