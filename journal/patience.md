@@ -100,7 +100,7 @@ finishes its TLS handshake. That is seven or more draws in time, where there wer
 12 of 12 rounds were `complete` without two or three live workers before, and none after.
 
 - Shorter waits in a row would give up handshakes that a crowded node was about to finish.
-- Without TLS only the Welcome tells a live node from a frozen one, and a second hello would displace the first at its gateway. So such a worker races a BEAT, which a node echoes. That was tested through a stand-in for the balancer, and not with HAProxy.
+- Without TLS only the Welcome tells a live node from a frozen one, and a second hello would displace the first at its gateway. So such a worker races a BEAT, which a node echoes. Through HAProxy with its default checks, three runs of 64 rounds then lost no worker.
 - A connection that merely broke starts no race, so a restarted node or balancer meets no more handshakes than before. The cost to a large fleet with no relays, when a node freezes, was not measured.
 
 ## Two reports that were seen once

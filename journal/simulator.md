@@ -549,7 +549,7 @@ rule of its own, and a setting that stands for load. Each figure is of one surve
 
 ### Seeds that failed
 
-About 3,100 more seeds, and several runs of the test slice under other timings, gave eleven failures. Each was traced.
+About 4,500 more seeds, and several runs of the test slice under other timings, gave 14 failures.
 
 | Finding | At fault |
 | --- | --- |
@@ -557,8 +557,11 @@ About 3,100 more seeds, and several runs of the test slice under other timings, 
 | A queue waited 10 s for a worker that had long gone | The product. A relay can tell of only a short silence, so the gateway's date for it kept moving. |
 | `complete` without a worker, 3 s after an outage | The product. That grace ran on while every replica was frozen. |
 | A third attempt of two | The product. A worker that died while its relay was told to move passed for drained. |
+| `complete` without a worker that had come back | The product. A stalled gateway read its inventory late, and never called it live, so its first wait ran out. |
+| A dead worker's seat was silent | The checker. It took deaths during a freeze for an outage. |
+| No count, after one node was twice cut from its workers | Not traced. |
 | A living worker's seat was silent (two) | The checker. It renewed the patience of a worker that had come back and then fallen silent. |
 | A spare worker was not awaited | The fault. It reset a dead worker's connection, which the checker could not know. |
 | An input waited (four) | The checker. It did not know that a queue waits for awaited workers, or for a slot that an open round is waiting for. |
 
-So about one seed in 600 failed, and the test slice has 700. Any change of timing can still turn one red.
+In the sweeps about one seed in 550 failed, and the test slice has 700. Any change of timing can still turn one red.

@@ -246,8 +246,11 @@ class Evidence:
         return intervals.where(lambda down: self._seen.is_majority(set(down)), killed)
 
     def _most_left(self, start, end):
-        visits = [v for visits in self._seen.visits.values() for v in visits if v.start <= start < v.end]
-        left = [v for v in visits if start + NOTICED_S <= v.end <= end and v.ended_by != "reset"]
+        visits = [
+            (w, v) for w, visits in self._seen.visits.items() for v in visits if v.start <= start < v.end
+        ]
+        ended = [(w, v) for w, v in visits if start + NOTICED_S <= v.end <= end and v.ended_by != "reset"]
+        left = [visit for worker, visit in ended if not self._is_dead(worker, visit.end)]
         return 2 * len(left) > len(visits)
 
     def _gateway_halts(self):
@@ -297,12 +300,12 @@ class Evidence:
     def _parting(self, worker, visit):
         if visit.closed:
             return Cause("closed", visit.end, self._last_frame(worker, visit.end))
-        is_dead = any(
-            span.start <= visit.end and span.end == math.inf for span in self._seen.absences[worker]
-        )
-        if is_dead:
+        if self._is_dead(worker, visit.end):
             return Cause("silent", visit.end, self._last_frame(worker, visit.end))
         return Cause(visit.ended_by, visit.end, visit.end, _knocked(visit))
+
+    def _is_dead(self, worker, at):
+        return any(span.start <= at and span.end == math.inf for span in self._seen.absences[worker])
 
     def _last_frame(self, worker, at):
         times = self._seen.heard[worker]

@@ -169,6 +169,8 @@ class Leases:
             changed = np.union1d(changed, roster.benching.changed_since(self._bench_reviews))
             self._bench_reviews = roster.benching.reviews
         self._reviewed = now
+        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
+        self.silent_since = max(self.silent_since, stalled_until)
         self._forget_closings(now)
         closed = self._date_closings(now)
         missed_anew, self._missed_anew = self._missed_anew, set()
@@ -176,11 +178,8 @@ class Leases:
             return None
         were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
         silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
-        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
         self.reached_at[changed] = np.maximum(roster.detector.heard[changed], stalled_until)
-        self.silent_since = float(
-            roster.detector.heard[silenced].max(initial=max(self.silent_since, stalled_until))
-        )
+        self.silent_since = float(roster.detector.heard[silenced].max(initial=self.silent_since))
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
         draining = changed[roster.leaving[changed] & ~roster.moving[changed]]

@@ -222,7 +222,10 @@ class SeatTable:
             attempts.unsent |= share.withdrawing & share.withdrawn
             share.unconfirmed = share.withdrawing = share.strangers = 0
         sent_before, is_for_log = attempts.sent, False
+        elsewhere = self.waits.unheard and self.waits.unheard & ~(share.offered | share.running | self.fresh)
         share.progress = report.progress
+        if elsewhere:  # a worker that has brought one of them here is unheard again already
+            self.waits.await_silent(elsewhere & share.offered, witness.silent_since)
         for progress in report.progress:
             is_for_log |= attempts.hear(witness.weigh(progress, share, clock))
             if self._unacknowledged:
