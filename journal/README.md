@@ -119,6 +119,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [The simulator](simulator.md) | The real servers run on a fake event loop, network and disk. | Yes |
 | [Exhaustive search](exhaustive-search.md) | Every pair of faults is tried on the real cores, and only seals are judged. | Yes |
 | [The drill](drill.md) | A synthetic fleet on the real worker core, with an audit of its records. | Yes, with [a stricter audit](drill-audit.md) |
+| [A cheaper fleet](steady-fleet.md) | Synthetic workers run in C while nothing happens to them, and in the real core otherwise. | Yes |
 | [The drill's audit](drill-audit.md) | A living worker's seat must be owed, except as the promises allow. | Yes |
 | [One record](one-record.md) | Tests on real processes share one checker. Three checkers remain, against an aim of two. | Yes |
 | [An independent check](independent-check.md) | A checker written from the promises alone, with real workers in processes. | Yes |
@@ -137,7 +138,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [The soak](soak.md) | Twenty minutes found a gateway that never caught up, uneven gateways and growing memory. | The fixes do, and the figures are old |
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
-| [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. Ten times did not fit, and a fleet on 997 machines broke promises. | The figures are of 0.2.0 |
+| [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. A fleet on 100 machines keeps them, and those on 497 and 997 did not. | The first half is of 0.2.0 |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
 | [A newcomer's review](newcomer-review.md) | It led to a glossary, a theory on each hard module, and two missing tests. | Yes, and it lists what is still open |

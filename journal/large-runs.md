@@ -47,3 +47,50 @@ At half scale cf1cad2 had 448 violations and a p99 of 2,599 ms, on 8 nodes. A re
 
 At full scale the same cost needs 83 of the 96 cores, before the tunnels, and seven of the twelve machines were about half as fast as the rest. The first auditor's jobs sealed 90 to 220 of their 250 rounds in
 each 5 s, some short, and the slowest took 2.5 to 5 s. Twelve such nodes need a result that is about half as costly. Twenty-four were not tried.
+
+## With a budget of packets
+
+These are of 0.4.0 as it was being built, and answer [these questions](packet-budget.md#what-only-more-machines-can-answer). Every node had 8 cores, and packets could have 60,000 bytes.
+`tools/serve_drill.py` applied the faults, so the lost node was killed and its connections reset, which is kinder than the stop above. Each row is one run, and no run is left out.
+A fixed loop took from 3.2 to 9.1 ms on the nodes' machines, and on one machine 3.7 and then 8.7. So rows differ by chance more than by build.
+
+| Scenario | Nodes, the fleet's machines | Built at | p50, p99 ms | Skipped | Cores: nodes, relays | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `storm-machines` | 3, 5 | 4fc3978, metered | 943, 1,290 | 0 | 5.8, 5.6 | 0 |
+| `storm-machines` | 3, 100 | "Strike nodes together", metered | 971, 1,430 | 0 | 6.0, 9.7 | 0 |
+| `storm-machines` | 3, 5 | "Date a steady worker's frames" | 937, 1,240 | 0 | 5.5, 5.9 | 0 |
+| `storm-machines` | 3, 497 | The same | 1,021, none | 16% | 5.6, 17.9 | **623** |
+| `storm`, `--relay 400` | 3, 5 | The same | 890, 1,134 | 0 | 5.8, 3.1 | 0 |
+| `wide-fleet`, 9 shards | 9, 8 | "Await a silent stranger", metered | 1,161, 6,428, of those sealed | About 30% | 31, not kept | **5,164** |
+| `wide-fleet`, 18 shards | 9, 9 | "Deal a stack of unequal rounds" | 1,046, 1,670 | 0.2% | 28, 23 | **119** |
+
+**Wrong guess: that the nodes tipped over at the cut and at the thaw.** With machines of their own they did not. The host had been [full of the fleet](steady-fleet.md).
+
+### The tail
+
+Rounds over 1,100 ms come in bursts: about 290 at the lost node, 140 at the cut, 85 when relays are killed, and 60 at the two freezes. A p99 of 1,100 allows 150.
+The meter showed two needless waits. Both are fixed, but their gain is lost in the differences between machines.
+
+| Wait | Cause | Now |
+| --- | --- | --- |
+| No grace ran for up to 2.4 s after the lost node | Hundreds of relays dial new standbys during the death wave, and some machine always dies before its hello. | A silent caller holds up a shard with little patience for one beat. |
+| Graces ran 0.6 s behind while 4,000 workers dialled | A queue of handshakes was dated by when it had last been empty. | By its first caller. |
+
+`late_counted_share` lies at its bound, from 0.977 to 0.982. At a tenth of the size, three quarters of what was not counted came from workers that never got an outcome, most of them in the death wave. The rest had lost their seats.
+
+### On 497 machines
+
+No more than 500 could be had. One node's machine was starved from the warm-up on: 6 to 7 of its 8 cores were busy or stolen, while all three nodes together used 5.6.
+The cluster found it 2.5 and later 5.6 times slower, and took its shard away. No start was skipped until another node was killed, and the slow one was needed for every majority.
+One shard then went through ten terms in 11 s, and the slow node won three of them. Starts were skipped for 18 s, and again for 6 s around the freeze. The three late seals that the audit printed all began in or just before those times.
+
+The network does not look full. A node got 11,000 packets a second when calm and 24,000 at most, and no start was skipped while the relays were down, which is what broke the run on 997.
+But this run cannot show that three healthy nodes would have kept every promise, and it was not repeated.
+
+### On 5,000 relays
+
+With one shard a node, a leader on a slow machine needs 0.75 to 0.9 of a core when calm. In each fault its steps reached 150 to 270 ms, it was deposed, and leaders changed for 5 to 10 s.
+Two shards a node halved that load, and the build had gained too. The fleet lagged by 119 ms at p99, so the second run's times are rough.
+
+104 of its violations were tasks that began early. The drill's fleet had read its clock before its sockets, which would cause just that, and is fixed.
+The other 15, and one on 497 machines, were seats still `unknown` 2.2 to 2.5 s after a lone worker's death. In most that I read, its relay had just stalled. They were not traced.

@@ -51,15 +51,16 @@ Over its budget, a gateway gives them only the seats that would otherwise wait. 
 ## What was measured
 
 One run each on a 32-core host, with TLS, by `tools/count_packets.py scenarios/many-relays.toml`. A tenth of the relays are down for 5 s, with their parents, so 4,000 workers dial the nodes.
-The 1,667 relays load each of three nodes as 5,000 would load each of nine. The host was full during that fault, and every run broke some promise in it.
+The 1,667 relays load each of three nodes as 5,000 would load each of nine. The host was full during that fault, and the first three runs broke some promise in it.
 
 | Relays | Packet size | Build | Packets into a node: calm | While a tenth are down: mean, worst second |
 | --- | --- | --- | --- | --- |
 | 1,000 | 1,500 | The spacing alone | 20,900 | 32,900, 45,400 |
 | 1,000 | 9,000 | With fewer pulses, and dials spread over 1.5 s | 10,700 | 16,300, 19,300 |
 | 1,667 | 9,000 | And with no new seats for those workers, on two gateways | 12,400 | 21,000, 26,500 |
+| 1,000 | 9,000 | With [the cheaper fleet](steady-fleet.md), and no promise broken | 10,200 | 16,900, 21,200 |
 
-**The budget holds when calm, and not while a tenth of the relays stay down.** Direct workers cannot be slowed. A crash or an upgrade [no longer sends them](mending-relays.md), but that was not counted at this size.
+**The budget holds when calm, and not while a tenth of the relays stay down.** Direct workers cannot be slowed. A crash or an upgrade [no longer sends them](mending-relays.md). When a tenth were down for only 0.1 s, as then, the last run had a mean of 13,600 over 5 s, and 17,100 in the worst second.
 
 The relays' cores, in the calm start of `storm-machines.toml --tls --relay 40`. Each is one run, on a different host of the same kind, where the fleet took 10.7 to 11.4.
 
@@ -70,9 +71,9 @@ The relays' cores, in the calm start of `storm-machines.toml --tls --relay 40`. 
 | Fewer pulses; no search for lost packets among a relay's own workers; huge pages in the drill, 3% by itself | 6.3 |
 
 **The aim of a half was missed.** What is left is flat: 29% is the kernel's, and 41% is the interpreter's, over about 45 calls for each look.
-Workers' frames are now the largest part. Longer heartbeats behind a relay would cut them by a third, but a silent death would take 250 ms longer to find.
+With the cheaper fleet beside them they take 5.1 to 5.4, which still misses it. Workers' frames are now the largest part. Longer heartbeats behind a relay would cut them by a third, but a silent death would take 250 ms longer to find.
 
-### The whole storm still fails on one host
+### The whole storm failed on one host
 
 | `storm-machines.toml --tls --relay 40`, one run each | Violations | Starts skipped | p50 ms | Cores: nodes, relays | Fleet's lag, p99 ms |
 | --- | --- | --- | --- | --- | --- |
@@ -82,7 +83,7 @@ Workers' frames are now the largest part. Longer heartbeats behind a relay would
 | With two | 2,321 | 11% | 1,055 | 6.5, 6.4 | 176 |
 
 The fleet's lag voids all of these times. The third run's violations were nearly all late results that still had no outcome when the run ended in overload.
-The last run tipped over twice: when 35% of the machines were cut off, and when the frozen relays thawed. Rounds then took up to 5.4 s. Neither was traced.
+The last run tipped over twice: when 35% of the machines were cut off, and when the frozen relays thawed. Rounds then took up to 5.4 s. Neither happens [when the nodes have their own machines](large-runs.md#with-a-budget-of-packets).
 
 One cause of the first is likely, from the code. A gateway holds every wait while half of its links lag and any of them delivers late, as behind a full network. The dead and the cut-off
 machines are about half by then, and among hundreds of relays one is always late. A tenth of them must now be. That was not run at full size.
@@ -90,11 +91,12 @@ At a tenth of the size, with 200 relays, it broke no promise and skipped no star
 
 `frozen-site.toml` freezes two of five nodes with a third of the machines. At a fifth of its size, one run broke no promise. Rounds in flight took up to 1.4 s, or 4.1 s with a patience of 3 s.
 Those that started from a second later took their usual time.
+One run at full size, with both nodes frozen in the same moment, held every bound. Rounds in flight took up to 1.3 and 3.8 s, and the wide ones from a second later at most 1.03 s.
 
 ## The drill's fleet
 
 It takes 11 cores, of which the kernel has a sixth. Reading tasks' fields in place and working out plain numbers in C gave 9%, side by side. A larger cache in glibc's allocator gave nothing.
-Most of the rest is the worker's real protocol core and the memory that it touches. A copy of that core in C might save two thirds, but the drill would then not run the code that workers do, so it was not built.
+Most of the rest is the worker's real protocol core and the memory that it touches. Its steady path is [now in C](steady-fleet.md).
 
 ## Shards and gateways
 
@@ -109,9 +111,20 @@ Most of the rest is the worker's real protocol core and the memory that it touch
 **Messages still grow 2.5 times from 3 nodes to 24,** against an aim of a quarter. All of that is bystanders' beats. A beat that lengthens with the cluster would flatten it, but the limit on a gateway's lag is only 0.35 s,
 and the patience rests on that. Inputs that wait for slots still recall everyone, and nothing short of cells would change that.
 
+| Measured again after bundles, one run each | Messages a node | CPU a result, µs, on a busy host |
+| --- | --- | --- |
+| Periodic jobs, 3 and 24 nodes | 187, 421 | 38, 49 |
+| Inputs that wait for their rate, 3 and 24 | 197, 493 | 31, 33 |
+| Inputs that wait for slots, 3 and 14 | 266, 2,398 | 49, none |
+
+**At 14 nodes with scarce slots, every round that sealed in the two timed seconds did so at its deadline, nearly empty.** That was not traced. Each shard may be admitting rounds against the whole fleet's free slots.
+
+The aim needs a beat of a second, which I did not build. In the storm each round loses about three workers, so by my estimate ten rounds a second in each shard would wait on a bystander and recall them all.
+The tool's calm count would improve, and a real cluster's would not.
+
 ## What only more machines can answer
 
-On one host the fleet, the relays and the nodes share the cores, and every fault that costs the fleet a burst of work starves the nodes too.
+On one host the fleet, the relays and the nodes share the cores, and every fault that costs the fleet a burst of work starves the nodes too. [The answers](large-runs.md#with-a-budget-of-packets) are with the runs. The question about packets of 1,500 bytes is still open.
 
 0. Is it the crowded host that tips the storm over, or the nodes? Three 8-core nodes and five machines for the fleet are the fewest that can tell.
 1. With the fleet on 100 machines, do three 8-core nodes keep every promise in `storm-machines.toml`? If not, the nodes are at fault, and one host can show why.
