@@ -41,14 +41,17 @@ Deriving a result gives up the rule that replicas do no arithmetic. It is kept t
 
 ## Whole runs
 
-5c343fb and this build, alternately, on the same four cores under a load of about 80. Each figure is one run, in rounds a second.
+5c343fb and this build, alternately, on the same four cores under a load of 40 to 90. Each figure is one run, in rounds a second.
 
-| Load | Python, before | After | Twice? |
-| --- | --- | --- | --- |
-| 64 KiB values | 103; 100 | 208; 219 | Yes |
-| 1 MB vectors | 10.6; 11.3 | 19.1; 19.4 | No: 1.8 |
-| 64 KiB inputs | 232; 244 | 460; 459 | No: 1.9 |
-| 1 MB inputs | 33; 34 | 39; 60 | No: 1.5 |
+| Load | Python, before | After | HTTP, before | After | Command line, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64 KiB values | 103; 100 | 208; 219 | 157 | 272 | 153 | 276 |
+| 1 MB vectors | 10.6; 11.3 | 19.1; 19.4 | 7.6 | 12.0 | 10.4 | 11.6 |
+| 64 KiB inputs | 232; 244 | 460; 459 | 311 | 326 | 301 | 421 |
+| 1 MB inputs | 33; 34 | 39; 60 | 23 | 26 | 25 | 33 |
+
+**Only one of the twelve doubled.** Large values take about half the CPU that they did. Inputs gained little here: most of their rise came from [earlier work on `map`](map-by-facts.md).
+The leader still sends each input to two followers and up to three gateways, and the HTTP driver sends one request at a time.
 
 Four such clusters at once on a 32-core machine, with the bulky pace, gave by Python, HTTP and the command line: 287, 215 and 225; 27, 7.5 and 8.7; 697, 372 and 469; 58, 27 and 33. They shared one disk, and had no baseline beside them.
 

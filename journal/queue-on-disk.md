@@ -33,7 +33,7 @@ One run, with three nodes and the driver on four cores of a machine whose load w
 
 | Step | Took |
 | --- | --- |
-| Queueing a million | 50 s, with no election. The largest process had 169 MiB. |
+| Queueing a million | 50 s, with no election. The largest process had 169 MiB. Over HTTP, in another run, 54 s. |
 | The refusal past 1,030,000 | In the batch that reached it |
 | Submitting 50,000 of them again | 2 s |
 | Cancelling 1,000 keys | 0.1 s |
