@@ -69,8 +69,9 @@ and it flatters their rates: the share of slots that were busy is the stricter f
 | 100,000 open | The same, with some waits for its host | 4,352 | 54% | **Three elections** |
 | 100,000 open, inputs of 16 KiB, before those were bundled | 20 quiet cores | **1,990** | 31% | No election. 1.3 GB a node. |
 | 100,000 open, two runs with snapshots mended | Five cores, shared with other work | **3,295 and 1,840** | 43% and 16% | Elections in both. In the second, other jobs skipped 67 starts. |
+| The same, read in order, for 110 s | 32 cores that waited 772 s for their host | **1,672** | 29% | Three elections |
 
-The first four rows are from before snapshots let go of their rounds as they read them.
+The first four rows are from before snapshots let go of their rounds as they read them. No run since has had a quiet machine, so **90% with no election is not shown**.
 
 `map` had 25,000 rounds of 16 seats accepted in 5.3 s, on five busy cores. As 25,000 calls of `submit` they took 10 s, all of it the driver's CPU.
 
