@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tallyhouse import Collect, VectorMean
+from tallyhouse import Collect, VectorMean, Weighted
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.seal import digest_of
 from tallyhouse.rounds.replicated.entry import decode_entry
@@ -37,3 +37,15 @@ def test_a_replica_that_would_derive_another_result_stops(monkeypatch):
     monkeypatch.setattr(Collect, "combine", lambda *_: b"another")
     with pytest.raises(TallyhouseError, match="do not combine to its leader's result"):
         seal_vectors(Collect())
+
+
+@pytest.mark.parametrize(
+    ("aggregate", "checksum"), [(Collect(), 14856938779350938100), (VectorMean(DIM), 10428303771419756436)]
+)
+def test_logged_checksums_hold_in_every_release(aggregate, checksum):
+    """Stored logs replay only while these values combine to the same bytes. A change needs a new format."""
+    bench = Bench(aggregate=aggregate, fanout=3, quorum=1)
+    bench.submit(key="k")
+    for seat in 2, 0, 1:
+        bench.send(1, [seat], Weighted(np.arange(DIM, dtype=np.float32) / (7 + seat), 0.3 + seat))
+    assert [each for entry in bench.entries for each in decode_entry(entry).derived.values()] == [checksum]
