@@ -95,3 +95,8 @@ Seats of sealed rounds that a returner brings no longer hold the greeted time ba
 - In the quiet run, 49 rounds of one shard took about 990 ms around the 25th second, with some seats dealt again and entries of 66 ms. That is untraced.
 - On five cores of a busy host, at `--scale 0.12 --tls --relay 100`, the audit finds seats that stayed unknown past their patience. `uneven.toml` had 3 such seals before these changes
   and 1 after, with the fleet 240 ms behind. With it 1,107 ms behind there were 95, besides 50 late seals and 38 skipped starts. `storm.toml` had 51, and was not run so before. None is traced.
+
+## The whole, audited
+
+With the work on [new leaders](new-leaders.md) and [bundles](bundles.md), three runs beside 5c343fb gave a p99 of 1,057, 1,005 and 971 ms against 1,476, 2,049 and 1,215, on 0.63 of its nodes' CPU. The aim was 0.4.
+Part of that may be the [cheaper fleet](steady-fleet.md), which only the new build's drill has: the two were not separated. `storm-small.toml` took 1.63 cores against 1.67, so cost still does not follow load.
