@@ -24,7 +24,7 @@ from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import NodeConfig, load_node
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid, NotFound, Unavailable
-from tallyhouse.model.view import FRONT_PORT, WORKER_PORT
+from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, WORKER_PORT
 from tallyhouse.node.lock import locked
 from tallyhouse.node.ports import PortBlock, free_block
 from tallyhouse.node.process import TITLE
@@ -199,13 +199,13 @@ class LocalCluster:
         mesh = Mesh(self.config(self.names[0]), "front")
         following = asyncio.create_task(mesh.run())
         configs = [self.config(name) for name in self._nodes]
-        ports = [config.listen(offset) for config in configs for offset in (FRONT_PORT, WORKER_PORT)]
+        ports = [each.listen(offset) for each in configs for offset in (FRONT_PORT, HTTP_PORT, WORKER_PORT)]
         try:
             while True:
                 self._check_running()
-                ports = [where for where in ports if not await _accepts(where)]
-                waiting = [f"port {port}" for _, port in ports]
-                waiting += [f"group {n}'s leader" for n in range(len(mesh.view.groups)) if not mesh.leader(n)]
+                waiting = [f"group {n}'s leader" for n in range(len(mesh.view.groups)) if not mesh.leader(n)]
+                # Ports come last, and all at once: a killed process's may still accept for a moment.
+                waiting = waiting or [f"port {where[1]}" for where in ports if not await _accepts(where)]
                 if not waiting:
                     return
                 if monotonic() > deadline:
