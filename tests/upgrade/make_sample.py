@@ -134,6 +134,15 @@ def reach_limits(client):
     bulky.seal(4, timeout=20)
 
 
+def fill_files(client):
+    """A queue that is partly on disk, and seals whose bodies are in files beside the database."""
+    spooled = job_of(client, "spooled", handler="measure", fanout=1, deadline=LONG_S, paused=True)
+    for number in range(70):
+        spooled.submit(bytes(1_000_000 + number), key=str(number))
+    large = job_of(client, "large", aggregate=th.Collect(), keep_inputs=True)
+    large.submit({"grade": "text " * 20_000}, key="key").result(10)
+
+
 def use(cluster, client, take_snapshots):
     profile = cluster.profile("worker")
     client.wait_for_workers(3, timeout=20)
@@ -161,6 +170,8 @@ def use(cluster, client, take_snapshots):
     else:
         updated.seal(2, timeout=20)
         job_of(client, "voted", aggregate=th.Vote()).submit({"grade": "pass"}, key="key").result(10)
+    if RELEASE not in ("0.1.0", "cf1cad2", "a7829e1", "5c343fb"):
+        fill_files(client)
     seals = {job.name: summary.seals_of(client.job(job.name), job.sealed) for job in client.jobs()}
     return {"cluster": client.cluster, "hands": hands, "seals": seals}
 

@@ -17,6 +17,12 @@ def test_each_format_is_what_its_number_says(format):
     assert format.present() == format.pinned(), f"{format.name} has changed: {advice}; run `make formats`"
 
 
+@pytest.mark.parametrize("number", range(5, SHARD.number))
+def test_an_earlier_formats_logs_replay_as_they_were_pinned(number):
+    earlier = SHARD._replace(number=number, describe=list)
+    assert earlier.present() == [line for line in earlier.pinned() if line.startswith("replay gives")]
+
+
 def add_a_field(monkeypatch):
     class Entry(entry.Entry):
         __module__ = entry.__name__

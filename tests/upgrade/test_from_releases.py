@@ -28,7 +28,7 @@ WAIT_S = 30
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb"])
+@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2"])
 def release(request):
     return request.param
 
@@ -82,6 +82,8 @@ def upgraded(sample, tmp_path, request):
 @contextlib.contextmanager
 def new_workers(cluster, handler, version=None):
     async def grade(task):
+        if handler == "measure":
+            return len(task.input)
         return task.input["grade"] if handler == "grade" else 1
 
     workers = [th.Worker(cluster.profile("worker"), name=f"new{n}", slots=100) for n in range(3)]
@@ -193,6 +195,16 @@ def check_work_goes_on(cluster, client):
         assert [(s.key, s.value) for s in many.seals(follow=False)] == [(str(n), 1) for n in range(260)]
 
 
+def check_queue_on_disk(cluster, client, expected):
+    if "spooled" in expected["seals"]:
+        with new_workers(cluster, "measure"):
+            job = client.job("spooled")
+            job.resume()
+            job.seal(70, timeout=2 * WAIT_S)
+            sizes = [(seal.key, seal.value) for seal in job.seals(follow=False)]
+            assert sizes == [(str(number), 1_000_000 + number) for number in range(70)]
+
+
 def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path):
     check_old_seals(upgraded, expected, tmp_path)
     with th.connect(upgraded.profile()) as client:
@@ -209,6 +221,7 @@ def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path)
             seal = client.job(name).submit("open", key="open").result(WAIT_S)
             assert (seal.round, seal.status, seal.value) == (1, "complete", 210)
         check_work_goes_on(upgraded, client)
+        check_queue_on_disk(upgraded, client, expected)
 
 
 def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):
@@ -222,3 +235,4 @@ def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):
                 seal = client.job("open-first").submit("open", key="open").result(WAIT_S)
                 assert (seal.round, seal.status, seal.value) == (1, "complete", 3)
             check_work_goes_on(cluster, client)
+            check_queue_on_disk(cluster, client, expected)
