@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 BACKLOG = 1024
 
-NewProtocol = Callable[[], asyncio.Protocol]
+NewProtocol = Callable[[], asyncio.BaseProtocol]
 
 
 class Handshakes:

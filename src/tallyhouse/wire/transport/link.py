@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import ssl
+import threading
 from collections.abc import Awaitable, Callable
-from functools import cache
+from functools import cache, cached_property
 from time import monotonic
 from typing import Any, cast
 
@@ -27,11 +28,13 @@ GREET_S = 3.0
 NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
+READ_BYTES = 256 << 10
 SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
 
 log = logging.getLogger(__name__)
 
+_numbered = Decoder(tuple[int, Raw])
 _strangers: "dict[Link, None]" = {}  # this process's accepted links that have not greeted, oldest first
 
 
@@ -91,7 +94,17 @@ class Handler:
         raise ProtocolError("this end takes no calls")
 
 
-class Link(asyncio.Protocol):
+class _Inbox(threading.local):
+    """What a thread's links read into. Without it, TLS allocates as much for each record that it reads."""
+
+    def __init__(self) -> None:
+        self.room = memoryview(bytearray(READ_BYTES))
+
+
+_inbox = _Inbox()
+
+
+class Link(asyncio.BufferedProtocol):
     greeting: Greeting
 
     def __init__(self, handler: Handler, greeting: Greeting | None = None) -> None:
@@ -197,7 +210,13 @@ class Link(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _inbox.room
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(_inbox.room[:nbytes])
+
+    def data_received(self, data: bytes | memoryview) -> None:
         if self.ended.done():
             return
         self.heard = monotonic()
@@ -209,6 +228,15 @@ class Link(asyncio.Protocol):
                 self.handler.receiving(self)
         except TallyhouseError as error:
             self.close(error)
+
+    @cached_property
+    def _notices(self) -> Decoder[Any]:
+        """Finding one hashes every type in the union."""
+        return decoder(self.handler.notices)
+
+    @cached_property
+    def _calls(self) -> Decoder[Any]:
+        return decoder(self.handler.calls)
 
     def _limit_greeting(self) -> None:
         late = Unavailable("the greeting took too long")
@@ -227,14 +255,14 @@ class Link(asyncio.Protocol):
         elif not self.open:
             self._greeted(kind, payload)
         elif kind == NOTICE and self.handler.notices:
-            self.handler.notice(self, decode(decoder(self.handler.notices), payload))
+            self.handler.notice(self, decode(self._notices, payload))
         elif kind == CALL and self.handler.calls:
-            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            serial, raw = decode(_numbered, payload)
             if serial in self._answering:
                 raise ProtocolError("a call's number is already in use")
             self._answering[serial] = asyncio.create_task(self._answer(serial, raw))
         elif kind == REPLY:
-            serial, raw = decode(decoder(tuple[int, Raw]), payload)
+            serial, raw = decode(_numbered, payload)
             if (future := self._asked.pop(serial, None)) and not future.done():
                 future.set_result(raw)
         elif kind == FAIL:
@@ -263,7 +291,7 @@ class Link(asyncio.Protocol):
     async def _answer(self, serial: int, raw: Raw) -> None:
         try:
             try:
-                call = decoder(self.handler.calls).decode(raw)
+                call = self._calls.decode(raw)
             except (msgspec.DecodeError, ValueError, RecursionError) as error:
                 raise Invalid(str(error)) from None
             if len(self._answering) > CALLS:

@@ -77,7 +77,7 @@ class GroupListener:
         self,
         where: Where,
         group: int,
-        new_protocol: Callable[[], asyncio.Protocol],
+        new_protocol: Callable[[], asyncio.BaseProtocol],
         tls: ssl.SSLContext | None,
         handshake_s: float,
     ) -> None:
