@@ -79,7 +79,7 @@ static PyObject *sheet_seal(RoundResults *sheet, PyObject *unused) {
 
 static void sheet_free(RoundResults *sheet) {
     Py_DECREF(sheet->cells), Py_DECREF(sheet->others), Py_DECREF(sheet->accepted_runs);
-    Py_DECREF(sheet->passed);
+    Py_DECREF(sheet->passed), PyMem_Free(sheet->counted);
     Py_TYPE(sheet)->tp_free(sheet);
 }
 
@@ -169,6 +169,8 @@ static int fill_cells(RoundResults *sheet, const Run *run) {
         bool takes_cell = !old.outcome || is_receipt(new.outcome);
         if (takes_cell)
             *cell = new;
+        if (sheet->counted && is_receipt(new.outcome))
+            *filter_word(sheet, new.worker) |= filter_bits(new.worker);
         if (old.outcome && set_aside(sheet, row->seat, takes_cell ? old : new) < 0)
             return -1;
     }

@@ -46,6 +46,7 @@ typedef struct {
     double started, deadline, expires, low, high;
     Py_ssize_t late_room, blob_room, result_room, growth;
     PyObject *passed;
+    uint64_t *counted; /* a Bloom filter of the workers with receipts, if a leader has made one */
 } RoundResults;
 
 typedef struct {
@@ -60,6 +61,20 @@ static inline size_t run_bytes(const Run *run) { return sizeof(Run) + run->count
 
 static inline SeatOutcome *cells_of(const RoundResults *sheet) {
     return (SeatOutcome *)PyBytes_AS_STRING(sheet->cells);
+}
+
+/* A worker has four bits of one word, and there are 16 for each seat, so at most 1 stranger in 200 passes. */
+static inline size_t filter_words(const RoundResults *sheet) { return sheet->fanout / 4 + 1; }
+static inline uint64_t scrambled(uint64_t worker) {
+    uint64_t product = worker * 0x9E3779B97F4A7C15u;
+    return (product ^ product >> 32) * 0xD6E8FEB86659FD93u;
+}
+static inline uint64_t *filter_word(const RoundResults *sheet, uint64_t worker) {
+    return sheet->counted + ((scrambled(worker) >> 48) * filter_words(sheet) >> 16);
+}
+static inline uint64_t filter_bits(uint64_t worker) {
+    uint64_t hash = scrambled(worker) >> 24, one = 1;
+    return one << (hash & 63) | one << (hash >> 6 & 63) | one << (hash >> 12 & 63) | one << (hash >> 18 & 63);
 }
 
 /* A borrowed value. NULL means that there is none, or that an exception is set. */

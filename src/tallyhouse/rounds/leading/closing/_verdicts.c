@@ -8,6 +8,7 @@
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
 #define GOOD_BLOBS 8
 #define FILTER_BITS 13
+#define FILTERED_SEATS 128 /* a narrower round's seats are soon searched */
 
 typedef struct {
     const char *data; /* NULL if there is none */
@@ -96,9 +97,12 @@ static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, 
     Good good = {0};
     uint8_t seen[MAX_SEATS / 8 + 1];
     memset(seen, 0, sheet->fanout / 8 + 1);
-    for (Item *item = items; item < items + count; item++)
+    for (Item *item = items; item < items + count; item++) {
         if (item->result->seat < sheet->fanout)
             __builtin_prefetch(cells_of(sheet) + item->result->seat);
+        if (sheet->counted)
+            __builtin_prefetch(filter_word(sheet, item->result->worker));
+    }
     for (Item *item = items; item < items + count && !PyErr_Occurred(); item++) {
         uint32_t seat = item->result->seat, outcome, told;
         if (seat >= sheet->fanout) {
@@ -131,9 +135,24 @@ static Item **place_of(Item **table, int bits, uint64_t worker) {
     return table + at;
 }
 
-/* A worker counts once for an origin, however many of its seats it was offered. Every seat is looked at, and
+/* Nearly always none of these workers has a receipt already, and the sheet's filter shows that. */
+static bool may_have_counted(RoundResults *sheet, const Item *items, size_t count) {
+    if (!sheet->counted) {
+        if (sheet->fanout < FILTERED_SEATS || !(sheet->counted = PyMem_Calloc(filter_words(sheet), sizeof(uint64_t))))
+            return true;
+        for (const SeatOutcome *cell = cells_of(sheet); cell < cells_of(sheet) + sheet->fanout; cell++)
+            if (is_receipt(cell->outcome))
+                *filter_word(sheet, cell->worker) |= filter_bits(cell->worker);
+    }
+    for (const Item *item = items; item < items + count; item++)
+        if (would_count(item) && !(filter_bits(item->result->worker) & ~*filter_word(sheet, item->result->worker)))
+            return true;
+    return false;
+}
+
+/* A worker counts once for an origin, however many of its seats it was offered. If every seat must be looked at,
  * `may_be_here` lets nearly all be passed over by a branch that the processor predicts. */
-static void check_workers(const RoundResults *sheet, Item *items, size_t count) {
+static void check_workers(RoundResults *sheet, Item *items, size_t count) {
     int bits = 8;
     while ((size_t)1 << bits < 8 * count)
         bits++;
@@ -152,6 +171,7 @@ static void check_workers(const RoundResults *sheet, Item *items, size_t count) 
         else
             *place = item, any = may_be_here[hash_of(item->result->worker, FILTER_BITS)] = true;
     }
+    any = any && may_have_counted(sheet, items, count);
     for (const SeatOutcome *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
         if (!may_be_here[hash_of(cell->worker, FILTER_BITS)])
             continue;
