@@ -124,7 +124,8 @@ class SimReplica:
             lane.append(job)
             if len(lane) == 1:
                 self._begin(lane)
-        self.after_step()
+        if not output.is_routine:
+            self.after_step()
         wake_at = self._clock.now + max((self.member.wake_at - self.now) / self._rate, 0.0001)
         if wake_at < self._timer_at:
             self._timer_at = wake_at

@@ -88,7 +88,7 @@ class Stored:
     damage: str = ""
 
 
-@dataclass
-class Output:
-    sends: list[tuple[str, Message]] = field(default_factory=list)
-    jobs: list[Job] = field(default_factory=list)
+class Output(msgspec.Struct):
+    sends: list[tuple[str, Message]] = []
+    jobs: list[Job] = []
+    is_routine: bool = False  # the step only moved entries toward the disk, so its owner has nothing to do

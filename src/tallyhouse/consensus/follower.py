@@ -18,6 +18,7 @@ class Follower:
         self.heard_at = -math.inf
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
+        self.may_wait = False  # to sync: see reserves.py
         self.incoming: Incoming | None = None
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
         self._term = term
@@ -49,7 +50,7 @@ class Follower:
         if message.contact_age < uptime_s:
             self._goal = min(self._goal, message.commit)
         self._sent_at, self.slack_s, self.starved_s = message.sent_at, message.slack_s, message.starved_s
-        self._rewind_to = None
+        self._rewind_to, self.may_wait = None, message.may_wait
         self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:
             return
@@ -87,10 +88,16 @@ class Follower:
             self.incoming = None
         self.unfinished = self.incoming
 
-    def reply(self, identity: int, fit: bool, cramped: int, is_jammed: bool) -> Appended | None:
-        match = 0 if self.diverged else min(self._verified, self._log.synced)
-        if match <= self._reported and not self._reply_due:
-            return None
+    @property
+    def owes_reply(self) -> bool:
+        return self._reply_due or self._match > self._reported
+
+    @property
+    def _match(self) -> int:
+        return 0 if self.diverged else min(self._verified, self._log.synced)
+
+    def reply(self, identity: int, fit: bool, cramped: int, is_jammed: bool) -> Appended:
+        match = self._match
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
         return Appended(

@@ -18,11 +18,12 @@ from tallyhouse.consensus.membership import Membership, next_membership
 from tallyhouse.consensus.messages import Entry, TakeOver
 from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.replication import Peer, Replication
+from tallyhouse.consensus.reserves import Reserves
 from tallyhouse.consensus.tuning import Tuning
 
 CAUGHT_UP_ENTRIES = 16
 
-_match, _contact_at = attrgetter("match"), attrgetter("contact_at")
+_match, _contact_at, _beat_at = attrgetter("match"), attrgetter("contact_at"), attrgetter("beat_at")
 
 
 class Leader:
@@ -47,6 +48,7 @@ class Leader:
         self._machine = machine
         self._output = output
         self._tuning = tuning
+        self._reserves = Reserves(tuning)
         self._depose_at = now + tuning.quorum_s
         self._stalled_at = -math.inf
         self._excused_until: float | None = None
@@ -70,14 +72,18 @@ class Leader:
 
     @property
     def is_waiting(self) -> bool:
-        """Whether a step would commit nothing, send nothing and confirm nothing."""
-        log = self._log
-        return (
-            not (self._successor or self.membership.unanimous or self._placement.retiring)
-            and all(peer.sent == log.last and not peer.diverged for peer in self.replication.peers.values())
-            and self._quorum_value(_match, log.synced) <= log.commit
-            and self._quorum_value(_contact_at, math.inf) <= self.contact_at
-        )
+        """Whether a step would commit nothing, send nothing and confirm nothing that cannot wait."""
+        log, replication = self._log, self.replication
+        if self._quorum_value(_match, log.synced) > log.commit:
+            return False
+        if self._successor or self.membership.unanimous or self._placement.retiring:
+            return False
+        for peer in replication.peers.values():
+            if peer.sent != log.last or peer.diverged:
+                return False
+        if log.commit < log.last and replication.asked_at <= self.contact_at:
+            return True
+        return self._quorum_value(_contact_at, math.inf) <= self.contact_at
 
     def name_heir(self, heir: str, now: float) -> None:
         self._heir, self._heir_until, self._review_at = heir, now + self._tuning.heir_s, now
@@ -111,7 +117,7 @@ class Leader:
         return []
 
     def step(self, now: float) -> None:
-        self._commit()
+        self._commit(now)
         self._machine.apply(now)
         if not self.serving and self._machine.applied >= self._first:
             self.serving = True
@@ -120,15 +126,18 @@ class Leader:
             self._review(now)
         if self._successor:
             self._transfer(self._successor, now)
+        if now >= self._reserves.call_at or self._successor:
+            self._reserves.call_up()
         if self._may_propose() and (data := self._machine.service.propose(now)) is not None:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
+            self._reserves.proposed(now)
         self.contact_at = max(self.contact_at, self._quorum_value(_contact_at, now))
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
 
     def wake_at(self) -> float:
-        beat_at = min((peer.beat_at for peer in self.replication.peers.values()), default=math.inf)
+        beat_at = min([self._reserves.call_at, *map(_beat_at, self.replication.peers.values())])
         if self.replication.slack_s or not self._may_propose():
             return beat_at
         return min(beat_at, self._machine.service.wake_at())
@@ -145,18 +154,21 @@ class Leader:
     def _may_propose(self) -> bool:
         return self.serving and self._machine.applied >= self._proposed and not self._successor
 
+    def _voters(self) -> list[Peer]:
+        holds = self.membership.holds
+        return [peer for node, peer in self.replication.peers.items() if holds(node, peer.identity)]
+
     def _quorum_value(self, value: Callable[[Peer], float], own: float) -> float:
         """The highest value that a quorum of seated identities has reached."""
-        holds, quorum = self.membership.holds, self.membership.quorum
-        values = [value(peer) for node, peer in self.replication.peers.items() if holds(node, peer.identity)]
-        values.append(own)
+        values, quorum = [own, *map(value, self._voters())], self.membership.quorum
         return sorted(values)[-quorum] if len(values) >= quorum else -math.inf
 
-    def _commit(self) -> None:
-        if self._log.commit < self._log.last:
-            index = self._quorum_value(_match, self._log.synced)
-            if index >= self._first:  # copies of an earlier term's entry do not commit it
-                self._log.commit = max(self._log.commit, int(index))
+    def _commit(self, now: float) -> None:
+        if (log := self._log).commit < log.last:
+            index = self._quorum_value(_match, log.synced)
+            if index > log.commit and index >= self._first:  # copies never commit an earlier term's entry
+                log.commit = int(index)
+                self._reserves.committed(self._voters(), self.membership.quorum - (log.synced >= index), now)
 
     def _set_peers(self) -> None:
         nodes = dict.fromkeys([*self.membership.seats, *self._placement.nodes])
@@ -188,6 +200,7 @@ class Leader:
         if not change or me not in change.seats:  # a leader's own seat is left for its successor to remove
             return False
         self.membership = change
+        self._reserves.call_up()
         self._log.append(Entry(self._term, membership=change))
         self._set_peers()
         return True

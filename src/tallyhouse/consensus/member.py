@@ -46,6 +46,7 @@ from tallyhouse.patience import Patience
 
 IDENTITY_BITS = 62
 MAX_HELD_MESSAGES = 64
+REVIEW_S = 0.2  # at most, between a follower's steps that are not routine
 BEHIND_S = 2.0  # a follower that lacks what was committed this long ago is catching up
 
 
@@ -83,9 +84,10 @@ class Member:
         self._installing: Save | None = None
         self._damage = stored.damage
         self._patience = Patience()
-        self._is_stirred = True  # by other news than a follower's progress or a steady write
+        self._is_stirred = True  # by other news than entries, their replies and their writes,
+        self._has_traffic = False  # and by those
         self._contact_at = self._level_at = -math.inf
-        self._started_at = self._stepped_at = self._applied_at = now
+        self._started_at = self._stepped_at = self._applied_at = self._reviewed_at = now
         self._load(stored, founders, random, now)
 
     def _load(self, stored: Stored, founders: Sequence[str], random: Random, now: float) -> None:
@@ -103,10 +105,14 @@ class Member:
             self._writer.change(lost=False)
 
     def receive(self, node: str, message: Message, now: float) -> None:
-        self._is_stirred |= not isinstance(message, Appended) or message.rewind_to is not None
-        trial = isinstance(message, VoteRequest) and message.trial
         if isinstance(message, Append):
             self._election.hear(node, message.slack_s, now)
+            if self._follower and message.term == self._term and message.slack_s == self._follower.slack_s:
+                self._has_traffic = True
+                self._from_leader(node, message, now)
+                return
+        self._is_stirred |= not isinstance(message, Appended) or message.rewind_to is not None
+        trial = isinstance(message, VoteRequest) and message.trial
         if message.term > self._term and not trial and not isinstance(message, Force):
             self._writer.change(term=message.term, vote=0)
             self._abandon_term(now)
@@ -126,7 +132,7 @@ class Member:
     def disconnected(self, node: str, now: float) -> None:
         """A reset is a hint only: the others still refuse a trial while they hear the leader."""
         if self._follower and self._follower.leader == node:
-            self._follower.heard_at = -math.inf
+            self._follower.heard_at, self._is_stirred = -math.inf, True
             self._election.hurry(node, now)
         elif self._leader and (peer := self._leader.replication.peers.get(node)):
             peer.fit = False
@@ -135,6 +141,7 @@ class Member:
         error = result if isinstance(result, OSError) else None
         self._is_stirred |= not isinstance(job, Write) or not self._writer.is_steady or bool(error)
         if isinstance(job, Write):
+            self._has_traffic = True
             self._writer.finished(job, error, now)
         elif isinstance(job, Scrub):
             self._machine.scrubbed(error, now)
@@ -179,7 +186,23 @@ class Member:
         if now - self._stepped_at > self._tuning.stall_s + self._patience.slack_s:
             (self._leader or self._election).excuse_stall(now)
         self._share_patience()
-        self._stepped_at, self._is_stirred = now, False
+        is_routine = self._has_traffic and not self._is_stirred and now < self._reviewed_at + REVIEW_S
+        self._stepped_at, self._is_stirred, self._has_traffic = now, False, False
+        if is_routine := is_routine and self._hears_leader(now):
+            self._reply(now)
+            self._start_write(now)
+        else:
+            self._review(now)
+        due_at = self._leader.wake_at() if self._leader else self._election.wake_at
+        slack_s = self._patience.slack_s = self.slack_s
+        if self._follower and not slack_s and self._hears_leader(now):
+            due_at = min(due_at, self._follower.heard_at + self._tuning.overdue_s)
+        behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
+        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
+        return self._take_output(is_routine)
+
+    def _review(self, now: float) -> None:
+        self._reviewed_at = now
         extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
         if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
@@ -194,13 +217,6 @@ class Member:
         if self._writer.state.lost and self._is_repaired():
             self._writer.change(lost=False)
         self._start_jobs(now)
-        due_at = self._leader.wake_at() if self._leader else self._election.wake_at
-        if self._follower and not self.slack_s and now < self._follower.heard_at + self._tuning.overdue_s:
-            due_at = min(due_at, self._follower.heard_at + self._tuning.overdue_s)
-        behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
-        slack_s = self._patience.slack_s = self.slack_s
-        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
-        return self._take_output()
 
     def status(self, now: float) -> MemberStatus:
         role: Role = "candidate" if self._election.trial or self._election.ballot else "follower"
@@ -284,6 +300,10 @@ class Member:
         heard_at = self._follower.heard_at if self._follower else -math.inf
         return self._leader is not None or now - heard_at < self._tuning.loyalty_s + self.slack_s
 
+    def _hears_leader(self, now: float) -> bool:
+        """Once a beat is overdue, a follower syncs and applies what it has put off, to be ready to lead."""
+        return self._follower is not None and now < self._follower.heard_at + self._tuning.overdue_s
+
     def _may_lead(self, now: float) -> bool:
         return not (self._placement.retiring or self._installing or self._writer.alarm(now))
 
@@ -340,14 +360,16 @@ class Member:
             else:
                 replication.chunk_received(peer, message, now)
 
+    def _reply(self, now: float) -> None:
+        if (follower := self._follower) and follower.owes_reply:
+            writer, is_near = self._writer, self._machine.backlog <= CAUGHT_UP_ENTRIES
+            fit = is_near and self._may_lead(now) and not writer.state.lost
+            reply = follower.reply(self._identity, fit, self._placement.cramped, bool(writer.error))
+            self._output.sends.append((follower.leader, reply))
+
     def _follow(self, now: float) -> None:
         may_lead, term = self._may_lead(now), self._term
-        if follower := self._follower:
-            fit = may_lead and not self._writer.state.lost and self._machine.backlog <= CAUGHT_UP_ENTRIES
-            if reply := follower.reply(
-                self._identity, fit, self._placement.cramped, bool(self._writer.error)
-            ):
-                self._output.sends.append((follower.leader, reply))
+        self._reply(now)
         if self._apply_due(now):
             self._machine.apply(now)
             self._applied_at = now
@@ -365,18 +387,25 @@ class Member:
 
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
-        backlog, tuning = self._machine.backlog, self._tuning
-        backlog_bytes = self._log.size_bytes(self._machine.applied, self._log.commit)
-        if backlog >= tuning.apply_entries or backlog_bytes >= tuning.apply_bytes or not self._follower:
+        backlog, log, tuning = self._machine.backlog, self._log, self._tuning
+        if not 0 < backlog < tuning.apply_entries or not self._hears_leader(now):
             return backlog > 0
-        replying = self._log.synced < self._log.last or (self._output.sends and not sent)
-        return backlog > 0 and not replying and now - self._applied_at >= tuning.apply_gap_s
+        if log.size_bytes(self._machine.applied, log.commit) >= tuning.apply_bytes:
+            return True
+        replying = log.synced < log.last or (self._output.sends and not sent)
+        return not replying and (now - self._applied_at >= tuning.apply_gap_s or self._is_reserve(now))
+
+    def _is_reserve(self, now: float) -> bool:
+        return self._follower is not None and self._follower.may_wait and self._hears_leader(now)
+
+    def _start_write(self, now: float) -> None:
+        if write := self._writer.next_write(self._machine.snapshot_index, self._is_reserve(now), now):
+            self._output.jobs.append(write)
 
     def _start_jobs(self, now: float) -> None:
         machine = self._machine
         self._purge.step(machine.applied, now)
-        if write := self._writer.next_write(machine.snapshot_index, now):
-            self._output.jobs.append(write)
+        self._start_write(now)
         if scrub := machine.next_scrub(now):
             self._output.jobs.append(scrub)
         incoming = self._follower.incoming if self._follower else None
@@ -412,9 +441,9 @@ class Member:
         if follower:
             follower.installed(position)
 
-    def _take_output(self) -> Output:
+    def _take_output(self, is_routine: bool) -> Output:
         pending = self._output
-        output = Output(jobs=pending.jobs)
+        output = Output([], pending.jobs, is_routine)
         pending.jobs = []
         if self._writer.settled:
             output.sends, pending.sends = pending.sends, []

@@ -36,6 +36,7 @@ class Append(_Message, frozen=True, tag="raft.append"):
     contact_age: float
     slack_s: float = 0.0  # how much later than usual the next beat may come
     starved_s: float = 0.0  # and later still, as the leader keeps stalling: see patience.py
+    may_wait: bool = False  # the follower need not sync at once: see reserves.py
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):

@@ -23,6 +23,7 @@ class Peer:
     diverged: bool = False
     cramped: int = 0
     is_jammed: bool = False
+    is_reserve: bool = False  # see reserves.py
     heard_at: float = -math.inf
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf
@@ -35,6 +36,7 @@ class Replication:
     def __init__(self, term: int, log: Log, machine: Machine, output: Output, tuning: Tuning) -> None:
         self.peers: dict[str, Peer] = {}
         self.slack_s = self.starved_s = 0.0  # for followers to add to their timeouts
+        self.asked_at = -math.inf  # when it last beat out of turn
         self._term = term
         self._log = log
         self._machine = machine
@@ -55,6 +57,7 @@ class Replication:
         self.beat(now)
 
     def beat(self, now: float) -> None:
+        self.asked_at = now
         for peer in self.peers.values():
             peer.beat_at = now
 
@@ -99,6 +102,7 @@ class Replication:
                 self._machine.snapshot_wanted = True
 
     def send(self, contact_age: float, now: float) -> None:
+        log, is_holding = self._log, False
         for node, peer in self.peers.items():
             if now - peer.heard_at > self._tuning.give_up_s:
                 peer.outgoing, peer.held_bytes = None, 0
@@ -107,25 +111,23 @@ class Replication:
             elif self._needs_snapshot(peer):
                 self._load_snapshot(peer, now)
             else:
-                while entries := self._next_batch(peer, now):
+                while peer.sent < log.last and (entries := self._next_batch(peer, now)):
                     self._append(node, peer, entries, contact_age, now)
             if now >= peer.beat_at:
                 self._append(node, peer, [], contact_age, now)
-        if not any(self._was_read(peer.sent + 1) for peer in self.peers.values()):
+            is_holding |= peer.held_bytes > 0
+        if self._read and not any(self._was_read(peer.sent + 1) for peer in self.peers.values()):
             self._read = None
-        self._hold_entries()
-
-    def _hold_entries(self) -> None:
-        """Or each purge during a slow transfer would call for another."""
-        if slow := [peer for peer in self.peers.values() if peer.held_bytes]:
-            self._log.hold(min(peer.match for peer in slow), max(peer.held_bytes for peer in slow))
+        if is_holding:  # or each purge during a slow transfer would call for another
+            slow = [peer for peer in self.peers.values() if peer.held_bytes]
+            log.hold(min(peer.match for peer in slow), max(peer.held_bytes for peer in slow))
         else:
-            self._log.hold()
+            log.hold()
 
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        leniency = self.slack_s, self.starved_s
+        leniency = self.slack_s, self.starved_s, peer.is_reserve
         message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *leniency)
         self._output.sends.append((node, message))
         peer.sent += len(entries)

@@ -43,7 +43,11 @@ class Tuning:
     memory_bytes: int = 8 * MIB  # of applied entries; older ones are read back from disk
     apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
     apply_bytes: int = 4 * MIB  # likewise
-    apply_gap_s: float = 0.08  # on a follower
+    apply_gap_s: float = 0.14  # on a follower, while it hears its leader
+    reserve_s: float = 0.14  # for which a reserve may leave entries unsynced: see reserves.py,
+    reserve_entries: int = 12  # unless they are this many, or fill a batch
+    reserve_pause_s: float = 0.003  # from a commit to the next entry, without which no follower is a reserve
+    call_up_s: float = 0.001  # added to the time after which a commit is slow
     snapshot_bytes: int = 128 * MIB
     settle_s: float = 3.0  # after a term ends, in which a routine snapshot would slow the failover
     snapshot_entries: int = 20_000

@@ -19,7 +19,7 @@ class Writer:
         self._tuning = tuning
         self._changes = self._changes_writing = self._changes_synced = 0
         self._started_at = math.inf
-        self._retry_at = -math.inf
+        self._retry_at = self._began_at = -math.inf
 
     @property
     def settled(self) -> bool:
@@ -43,12 +43,19 @@ class Writer:
         stalled = now - self._started_at > self._tuning.disk_stall_s
         return self.error or ("the disk has stalled" if stalled else "")
 
-    def next_write(self, snapshot_index: int, now: float) -> Write | None:
-        log = self._log
-        due = log.synced < log.last or not self.settled or self.error or self._roll_wanted
+    def next_write(self, snapshot_index: int, may_wait: bool, now: float) -> Write | None:
+        """With `may_wait`, a few entries gather for one write."""
+        log, tuning = self._log, self._tuning
+        if may_wait and now < self._began_at + tuning.reserve_s:
+            is_many = log.last - log.synced >= tuning.reserve_entries
+            has_entries = is_many or log.size_bytes(log.synced, log.last) >= tuning.batch_bytes
+        else:
+            has_entries = log.synced < log.last
+        due = has_entries or not self.settled or self.error or self._roll_wanted
         if not due or self._started_at < math.inf or now < self._retry_at:
             return None
         self._started_at, self._changes_writing, log.writing = now, self._changes, log.last
+        self._began_at = now
         entries = log.entries(log.synced + 1, log.last)
         cut = min(log.base, snapshot_index)
         kind = Roll if self._roll_wanted else Write

@@ -170,7 +170,8 @@ class Host:
         output = self._member.step(time.monotonic())
         for node, message in output.sends:
             self._send(node, message)
-        self._after_step()
+        if not output.is_routine:
+            self._after_step()
         for job in output.jobs:  # last, or the thread would only contend for the interpreter
             (self._log_jobs if isinstance(job, Write | Read) else self._snapshot_jobs).put(job)
         self._set_timer(self._member.wake_at)

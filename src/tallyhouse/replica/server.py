@@ -100,6 +100,7 @@ class Server(Handler):
 
     def notice(self, link: Link, message: Any) -> None:
         if type(message) in _RAFT:
+            self.mesh.patience.look(monotonic())  # no flush follows a routine step
             self.host.receive(link.greeting.node, message)
         else:
             self.app.notice(link, message)

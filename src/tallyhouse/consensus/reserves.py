@@ -1,0 +1,51 @@
+"""Spares a busy group the syncs that its commits do not need.
+
+A sync costs a replica about the same whatever it holds, and an entry commits with those of a bare quorum.
+So while entries come at a steady pace, the followers that the last commit did without are **reserves**. Each
+is still sent every entry at once, and so is as fit to be elected as any. But it syncs several together.
+
+An entry that is slow to commit **calls up** the reserves, and whichever are quickest take the others' places.
+"""
+
+import math
+
+from tallyhouse.consensus.replication import Peer
+from tallyhouse.consensus.tuning import Tuning
+
+SLOW_TIMES = 1.5  # as long as a commit usually takes
+WEIGHT = 0.1  # of each commit, in that usual time
+
+
+class Reserves:
+    def __init__(self, tuning: Tuning) -> None:
+        self.call_at = math.inf
+        self._tuning = tuning
+        self._spare: list[Peer] = []
+        self._usual_s, self._is_paced = 0.0, False
+        self._proposed_at = self._committed_at = -math.inf
+
+    def proposed(self, now: float) -> None:
+        """If entries are rare there is little to save, and if one follows another at once, speed matters."""
+        tuning, self._proposed_at = self._tuning, now
+        self._is_paced = tuning.reserve_pause_s < now - self._committed_at < tuning.reserve_s / 2
+        for peer in self._spare:
+            peer.is_reserve = self._is_paced
+        if self._is_paced and self._spare:
+            self.call_at = now + SLOW_TIMES * self._usual_s + tuning.call_up_s
+
+    def committed(self, voters: list[Peer], needed: int, now: float) -> None:
+        """It took so many of these followers."""
+        if self._proposed_at >= self._committed_at > -math.inf:
+            self._usual_s += WEIGHT * (min(now - self._proposed_at, self._tuning.beat_s) - self._usual_s)
+        for peer in self._spare:
+            peer.is_reserve = False
+        voters.sort(key=lambda peer: (-peer.match, peer.heard_at))
+        self.call_at, self._committed_at, self._spare = math.inf, now, voters[needed:]
+        for peer in self._spare:
+            peer.is_reserve = self._is_paced
+
+    def call_up(self) -> None:
+        for peer in self._spare:
+            if peer.is_reserve:
+                peer.is_reserve, peer.beat_at = False, -math.inf
+        self.call_at, self._spare = math.inf, []
