@@ -48,6 +48,14 @@ static Entry *keep(Tasks *tasks, size_t number, Row row, const char *blob, size_
     return entry;
 }
 
+/* Each batch first asks for all its tasks' entries, so that the waits for memory overlap. */
+static inline __attribute__((always_inline)) void fetch(Tasks *tasks, size_t number, const void *key) {
+    const Kept *kept = number < tasks->size ? &tasks->kept[number] : NULL;
+    if (!kept || !kept->places) return;
+    const char *home = (const char *)&kept->entries[home_of(kept, key)];
+    __builtin_prefetch(home), __builtin_prefetch(home + 64);
+}
+
 static size_t blob_bytes_of(const Entry *entry) { return entry->result ? PyBytes_GET_SIZE(entry->result) - sizeof(Row) : 0; }
 
 /* Forget a task if it is running, or else if it has a result. */
@@ -112,6 +120,7 @@ static PyObject *take_rows(Tasks *tasks, PyObject *args) {
     OWNED bulky = PyList_New(0);
     if (!bulky) return NULL;
     uint64_t now_ms = now * 1000;
+    for (size_t at = 0; at < COUNT(sent, Sent); at++) fetch(tasks, AT(sent, Sent, at).sender, &AT(sent, Sent, at));
     for (size_t at = 0; at < COUNT(sent, Sent); at++) {
         Sent one = AT(sent, Sent, at);
         REQUIRE(one.sender < tasks->size && one.row.kind);
@@ -150,11 +159,11 @@ static PyObject *take_answers(Tasks *tasks, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*", &answers)) return NULL;
     REQUIRE(answers.len % sizeof(Answer) == 0);
     BUFFER(table); BUFFER(data);
-    for (size_t at = 0; at < COUNT(answers, Answer); at++) { /* so that the waits for memory overlap */
+    for (size_t at = 0; at < COUNT(answers, Answer); at++) {
         const Answer *answer = &AT(answers, Answer, at);
         REQUIRE(answer->number < tasks->size);
-        const Kept *kept = &tasks->kept[answer->number];
-        if (kept->places) __builtin_prefetch(&kept->entries[home_of(kept, &answer->outcome)]);
+        fetch(tasks, answer->number, &answer->outcome);
+        __builtin_prefetch(tasks->boxes[answer->number].rows + WORKER(answer->number)->filled, 1);
     }
     for (size_t at = 0; at < COUNT(answers, Answer); at++) {
         Answer answer = AT(answers, Answer, at);
@@ -187,6 +196,7 @@ static PyObject *take_offers(Tasks *tasks, PyObject *args) {
         next += head.size;
     }
     REQUIRE((end - next) % sizeof(LinkTask) == 0);
+    for (const LinkTask *task = (LinkTask *)next; task < (LinkTask *)end; task++) fetch(tasks, task->number, &task->ticket);
     for (const LinkTask *task = (LinkTask *)next; task < (LinkTask *)end;) { /* each pass makes one frame */
         size_t number = task->number, count = 0;
         REQUIRE(number < tasks->size);
@@ -228,6 +238,18 @@ static PyObject *collect(Tasks *tasks, PyObject *args) {
         worker->written = now;
     }
     return Py_BuildValue("y#y#", BYTES(table), BYTES(data));
+}
+
+static PyObject *are_as_judged(Tasks *tasks, PyObject *args) {
+    Py_ssize_t top;
+    double now, overdue_s;
+    if (!PyArg_ParseTuple(args, "ndd", &top, &now, &overdue_s)) return NULL;
+    REQUIRE((size_t)top <= tasks->size);
+    for (Py_ssize_t number = 0; number < top; number++) {
+        int is_heard = OF(IS_READY, uint8_t, number) && now - OF(HEARD, double, number) <= overdue_s;
+        if (is_heard != OF(IS_LIVE, uint8_t, number)) Py_RETURN_FALSE;
+    }
+    Py_RETURN_TRUE;
 }
 
 static PyObject *describe(Tasks *tasks, PyObject *args) {
@@ -293,6 +315,7 @@ static PyMethodDef methods[] = {
     {"take_answers", (PyCFunction)take_answers, METH_VARARGS, NULL},
     {"take_offers", (PyCFunction)take_offers, METH_VARARGS, NULL},
     {"collect", (PyCFunction)collect, METH_VARARGS, NULL},
+    {"are_as_judged", (PyCFunction)are_as_judged, METH_VARARGS, NULL},
     {"describe", (PyCFunction)describe, METH_VARARGS, NULL},
     {"clear", (PyCFunction)clear, METH_VARARGS, NULL},
     {NULL},

@@ -51,6 +51,9 @@ class Tasks:
         Outcomes also go to a worker that is draining or runs no task, and to all if `prompt`.
         """
 
+    def are_as_judged(self, top: int, now: float, overdue_s: float, /) -> bool:
+        """Whether the live workers are just the ready ones that have not been silent for longer."""
+
     def describe(self, top: int, now: float, /) -> tuple[bool, int, bytes]:
         """Whether a flag or `done` changed, the bytes kept in all, and each WORKER_STATE."""
 

@@ -23,15 +23,13 @@ class Bulky:
 
     def __init__(self) -> None:
         self.taken_bytes = 0  # as the gateway last said
+        self.is_waiting = False  # some result may be
         self._sent_bytes = 0
         self._fresh: dict[bytes, Results] = {}  # by job, in order of turn
         self._late: dict[bytes, Results] = {}
 
-    def __bool__(self) -> bool:
-        return bool(self._fresh or self._late)
-
     def add(self, number: int, result: bytes, is_late: bool) -> None:
-        jobs = self._late if is_late else self._fresh
+        jobs, self.is_waiting = self._late if is_late else self._fresh, True
         jobs.setdefault(result[:JOB_BYTES], Results())[number, result[:TASK_BYTES]] = result
 
     def discard(self, number: int) -> None:
@@ -46,12 +44,12 @@ class Bulky:
     def take_frames(self) -> list[bytes]:
         """As many as the window has room for."""
         frames = []
-        while self and self._sent_bytes - self.taken_bytes < WINDOW_BYTES:
-            jobs = self._fresh or self._late
+        while (jobs := self._fresh or self._late) and self._sent_bytes - self.taken_bytes < WINDOW_BYTES:
             results = jobs.pop(job := next(iter(jobs)))
             (number, _), result = results.popitem(last=False)
             if results:
                 jobs[job] = results
             frames.append(frame(ROWS, result[:ROW_BYTES] + NUMBER.pack(number) + result[ROW_BYTES:], 1))
             self._sent_bytes += len(result) - ROW_BYTES
+        self.is_waiting = bool(jobs)
         return frames

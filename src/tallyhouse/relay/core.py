@@ -35,6 +35,9 @@ IDLE_REPORT_S = 0.2  # with idle workers,
 EMPTY_REPORT_S = wire.LONGEST_PROMISE_S  # and with none
 DRIFT = 0.01  # how much faster than a gateway's this clock may run
 LEAD_S = 0.002, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
+# TCP acknowledges a gateway's write within 40 ms, in a packet of its own unless ours is going. So at this
+# spacing or more, the relay answers each at the next tick, and otherwise writes a tick less often.
+REPLY_SPACING_S = 0.075
 UPKEEP_S = 1.0
 STALL_S = 0.1  # woken this late, the relay doubts itself before it doubts a gateway
 DRAIN_S = 2.0  # over which a stopping relay sends its workers to the nodes, to spread their handshakes
@@ -59,6 +62,7 @@ class Relay:
         self.draining = self._has_successor = False
         self._carrier: Link | None = None  # the link that the workers were last joined to
         self._looked = self._kept = now
+        self._links_at = now  # until then the links need no step
         self._tasked = -math.inf
         self._tick = math.nan  # a moment at which results would be just in time for a tick
         self._gather_s = self._lateness_s = 0.0
@@ -68,21 +72,32 @@ class Relay:
 
     def receive(self, link: Link, data: bytes, now: float) -> None:
         """Bytes from a gateway."""
+        workers, is_active = self.workers, link is self.links.active
         self.links.hear(link, now)
         try:
             for kind, count, payload in link.splitter.feed(data):
-                if kind != wire.TELL:
-                    self.workers.pass_on()
-                self._obey(link, kind, count, payload, now)
+                if kind == wire.PULSE:
+                    self._take_pulse(link, count / 1000, payload, now)
+                elif kind == wire.ANSWERS and is_active:
+                    workers.take_answers(payload)
+                elif kind == wire.OFFERS and is_active:
+                    self._tasked = now
+                    workers.take_offers(payload, count, now)
+                else:
+                    self._links_at = now
+                    self._obey(link, kind, count, payload, now)
         except errors.TallyhouseError as error:
             self.links.fail(link, error, now)
         except (ValueError, struct.error) as error:
             self.links.fail(link, errors.ProtocolError(f"the node sent a bad frame: {error}"), now)
-        self.workers.pass_on()
-        self._send_bulky()
+        if workers.told:
+            workers.pass_on()
+        if workers.bulky.is_waiting:
+            self._send_bulky()
         if self._gather_s < wire.BUSY_GATHER_S:  # or else outcomes can wait for the next look
-            self.workers.flush(True, now)
-        if link is not self.links.active or self.wake_at - now > link.spacing_s + self._gather_s:
+            workers.flush(True, now)
+        usual_s = TICK_S if link.owes_reply else link.spacing_s + self._gather_s
+        if link is not self.links.active or self.wake_at - now > usual_s:
             self._plan(now)
 
     def lose(self, link: Link, why: errors.TallyhouseError, now: float) -> None:
@@ -93,6 +108,7 @@ class Relay:
     def drain(self, has_successor: bool = False) -> None:
         """Send the workers to the nodes, or to the next relay. It is over when `workers.hellos` is empty."""
         self.draining, self._has_successor = True, has_successor
+        self.workers.shut = "the relay is shutting down"
         self._drain_per_s = max(DRAIN_LEAST_PER_S, len(self.workers.hellos) / DRAIN_S)
 
     def step(self, reads: Spans | None, now: float, backlogged: Sequence[int] = ()) -> None:
@@ -106,26 +122,29 @@ class Relay:
         if late_s > STALL_S:
             links.excuse(now)
         self._lateness_s = max(min(late_s, LEAD_S[1]), 0.9 * self._lateness_s)
-        links.step(now)
-        self._follow_link(now)
+        is_upkeep_due = now - self._kept >= UPKEEP_S
+        if now >= self._links_at or is_upkeep_due:
+            links.step(now)
+        if (active := links.active) is not self._carrier:
+            self._carrier, self._tick = active, math.nan
+            workers.relink(active is not None, now)
+        workers.is_linked = active is not None and now < active.heard + active.within + STALL_S
         if reads is not None:
             workers.receive(reads, now)
-            if now - self._kept >= UPKEEP_S:
+            if is_upkeep_due:
                 self._kept = now
                 workers.upkeep(now)
         if self.draining:
             self._send_some_away(now)
         self._report(reads is not None, backlogged, now)
-        self._send_bulky()
+        if workers.bulky.is_waiting:
+            self._send_bulky()
         workers.flush(self._gather_s < wire.BUSY_GATHER_S, now)
         self._looked, self._quiet = now, reads is not None and not reads.table
         self._plan(now)
 
     def _obey(self, link: Link, kind: int, count: int, payload: bytes, now: float) -> None:
-        if kind == wire.PULSE:
-            self._take_pulse(link, payload, now)
-            link.spacing_s = min(count / 1000, wire.MOST_SPACING_S)
-        elif kind == WELCOME:
+        if kind == WELCOME:
             self.links.welcomed(link, decode(_welcome, payload), now)
         elif kind == REJECT:
             reject = decode(_reject, payload)
@@ -134,11 +153,6 @@ class Relay:
             self.links.move_standby(decode(_names, payload), now)
         elif link is not self.links.active:
             return
-        elif kind == wire.OFFERS:
-            self._tasked = now
-            self.workers.take_offers(payload, count, now)
-        elif kind == wire.ANSWERS:
-            self.workers.take_answers(payload)
         elif kind == wire.TELL:
             self.workers.tell(count, payload, now)
         elif kind == MOVE:
@@ -146,25 +160,20 @@ class Relay:
         else:
             raise errors.ProtocolError(f"unknown frame type {kind}")
 
-    def _take_pulse(self, link: Link, payload: bytes, now: float) -> None:
+    def _take_pulse(self, link: Link, spacing_s: float, payload: bytes, now: float) -> None:
         clock, tick, gather_s, link.within, taken_bytes = wire.PULSE_BODY.unpack(payload)
         if not (math.isfinite(clock) and 0 <= gather_s <= 1 and 0 <= link.within <= wire.LONGEST_PROMISE_S):
             raise errors.ProtocolError("a pulse's times are out of range")
         # The pulse that was held up least gives the largest offset.
         link.offset = max(clock - now, link.offset - DRIFT * (now - link.pulsed))
-        link.pulsed = now
+        link.pulsed, link.spacing_s = now, min(spacing_s, wire.MOST_SPACING_S)
         if link is self.links.active:
+            if spacing_s >= REPLY_SPACING_S and self.workers.kept_bytes:
+                link.owes_reply, link.free_at = True, min(link.free_at, now)
+                link.spacing_s += TICK_S
             self._gather_s = gather_s
             self.workers.bulky.taken_bytes = taken_bytes if link is self._carrier else 0
             self._tick = tick - link.offset if abs(tick - link.offset - now) < 1 else math.nan
-
-    def _follow_link(self, now: float) -> None:
-        workers, active = self.workers, self.links.active
-        if active is not self._carrier:
-            self._carrier, self._tick = active, math.nan
-            workers.relink(active is not None, now)
-        workers.is_linked = active is not None and now < active.heard + active.within + STALL_S
-        workers.shut = "the relay is shutting down" if self.draining else ""
 
     def _send_some_away(self, now: float) -> None:
         self._drain_owed += self._drain_per_s * (now - self._looked)
@@ -182,8 +191,8 @@ class Relay:
             within = max(self._report_within(), active.spacing_s + LOOK_S / 2)
             is_due = now - active.reported > min(within, active.promised_s) - LOOK_S / 2
             # Bulky results go as their window allows, and must not overtake what their workers sent before.
-            is_free = now >= active.free_at - TICK_S / 4 or bool(workers.bulky)
-            if is_due or (is_free and (workers.upward or self._has_news)):
+            is_free = now >= active.free_at - TICK_S / 4 or workers.bulky.is_waiting
+            if is_due or active.owes_reply or (is_free and (workers.upward or self._has_news)):
                 active.outbox += workers.upward
                 workers.upward = []
                 active.spend(now)
@@ -194,7 +203,7 @@ class Relay:
             self._send_state(standby, b"", EMPTY_REPORT_S, now)
 
     def _send_bulky(self) -> None:
-        if self.workers.bulky and self._carrier:
+        if self._carrier:
             self._carrier.outbox += self.workers.bulky.take_frames()
 
     def _report_within(self) -> float:
@@ -230,7 +239,8 @@ class Relay:
             self.listening, look_at = True, self._looked + LOOK_S
         else:
             look_at = max(self._looked + (LEAST_LOOK_S if workers.upward else wait_s), free_at)
-        self.wake_at = min(look_at, max(now, self.links.wake_at))
+        self._links_at = self.links.wake_at
+        self.wake_at = look_at if look_at < self._links_at else min(look_at, max(now, self._links_at))
 
     def _before_tick(self, about: float) -> float:
         """The moment nearest to `about` at which a look is just in time for a tick."""

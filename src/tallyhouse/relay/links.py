@@ -49,11 +49,12 @@ class Link:
     promised_s: float = 0.0  # and how soon that said the next would come
     spacing_s: float = 0.0  # as the gateway last named it
     free_at: float = -math.inf  # from then that allows a write
+    owes_reply: bool = False  # see REPLY_SPACING_S
 
     def spend(self, now: float) -> None:
         """Note a write. One that was made without credit runs up no debt."""
         saved_at = max(self.free_at, now - (BURST_WRITES - 1) * self.spacing_s)
-        self.free_at = min(saved_at, now) + self.spacing_s
+        self.free_at, self.owes_reply = min(saved_at, now) + self.spacing_s, False
 
 
 class Links:

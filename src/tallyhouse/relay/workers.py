@@ -52,6 +52,7 @@ WORKER = np.dtype(
     align=True,
 )
 
+_EVERYONE = memoryview(b"\1" * (limits.RELAY_WORKERS + 1))
 _HURRY = frame(wire.HURRY)
 _hello = Decoder(wire.Hello)
 _welcome = Decoder(wire.Welcome)
@@ -66,6 +67,7 @@ class Workers:
         self.writes: list[Spans] = []  # in order; the owner takes them
         self.drops: list[int] = []  # connections to close once their writes are tried; likewise
         self.upward: list[bytes] = []  # frames for the active link; likewise
+        self.told: list[tuple[int, bytes]] = []  # frames for workers, so that a crowd's go in one call
         self.bulky = Bulky()  # results that follow them, as the link has room
         self.shut = ""  # why no worker is let in
         self.is_linked = False  # to a gateway that is on time. If not, probes fail.
@@ -82,13 +84,14 @@ class Workers:
         self._unready: set[int] = set()  # greeted, and has not
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
         self._received = np.zeros(size, "u2")
-        self._everyone = np.ones(size, bool)
         self._detector = Detector(size, STALL_S, CROWD_LEAST, has_network=False)
         flags = self._draining, self._ready, self.live
         self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
+        # An array takes longer to lend its memory than a look at forty workers does. Moving is a way of draining.
+        self._parsed = [each.data for each in (self._done, self._received, self._draining, self._draining)]
+        self._between_frames = self._streams.between_frames.data
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
-        self._told: list[tuple[int, bytes]] = []  # frames for workers, so that a crowd's go in one call
         self._backlogged: Sequence[int] = ()  # as last described
         self._serial = itertools.count()
         self._doubted_until = -math.inf
@@ -130,10 +133,11 @@ class Workers:
         """All that had arrived by `now`, with each connection at most once. Also judges who is live."""
         if not self.hellos:
             self._detector.rest(now)
-        heard, rests = self._take(reads, self._streams.between_frames, now)
-        if rests.table:
+        heard, table = self._take(reads, self._between_frames, now)
+        if table:
+            rests = Spans(table, reads.data)
             whole = Spans.of([(number, self._split(number, data)) for number, data in rests])
-            self._take(whole, self._everyone, now)
+            self._take(whole, _EVERYONE, now)
             sending = [number for number, _ in rests if self._greeted[number]]
             heard += array("q", sending).tobytes()  # part of a long frame is a sign of life too
             self.stirred_at = now if sending else self.stirred_at
@@ -141,9 +145,10 @@ class Workers:
             answered = self._unready.intersection(memoryview(heard).cast("q"))
             self._ready[list(answered)] = True
             self._unready -= answered
-        top = self.numbers.top
-        self._detector.hear(heard, now)
-        self.live[:top] = self._detector.judge(self._ready[:top], self.live[:top], now)
+        top, detector = self.numbers.top, self._detector
+        detector.hear(heard, now)
+        if not (self._tasks.are_as_judged(top, now, detector.overdue_s) and detector.uphold(now)):
+            self.live[:top] = detector.judge(self._ready[:top], self.live[:top], now)
         if now - self._looked > STALL_S:
             self._doubted_until = now + STALL_S
         self._looked = now
@@ -164,11 +169,14 @@ class Workers:
         return changed, states
 
     def take_offers(self, payload: bytes, count: int, now: float) -> None:
+        if self.told:
+            self.pass_on()
         self.writes.append(Spans(*self._tasks.take_offers(payload, count, now)))
 
     def take_answers(self, payload: bytes) -> None:
         table, data = self._tasks.take_answers(payload)
         if table:
+            self.pass_on()
             self.writes.append(Spans(table, data))
 
     def tell(self, number: int, payload: bytes, now: float) -> None:
@@ -187,13 +195,13 @@ class Workers:
             told += _HURRY  # one may have gone to the last link
         elif kind == wire.WELCOME:
             self._greet(number, decode(_welcome, told[HEADER.size :]), now)
-        self._told.append((number, told))
+        self.told.append((number, told))
 
     def pass_on(self) -> None:
         """Call it after a run of `tell`, before anything else is written."""
-        if self._told:
-            self.writes.append(Spans.of(self._told))
-            self._told = []
+        if self.told:
+            self.writes.append(Spans.of(self.told))
+            self.told = []
 
     def flush(self, prompt: bool, now: float) -> None:
         """Write to whoever is due a frame. Unless `prompt`, a busy worker's outcomes wait for tasks."""
@@ -211,16 +219,17 @@ class Workers:
 
     def upkeep(self, now: float) -> None:
         top = self.numbers.top
+        if np.count_nonzero(self.live[:top]) == len(self._streams):
+            return
         silence = now - self._detector.heard[:top]
         for number in true_at(silence > np.where(self._greeted[:top], SILENT_S, HELLO_S)).tolist():
             if number in self._streams:
                 self.reject(number, Unavailable("nothing was heard for too long"))
 
-    def _take(self, reads: Spans, between_frames: Column, now: float) -> tuple[bytes, Spans]:
-        """Take whole frames in bulk. Returns the numbers that were heard, and the bytes that are left."""
-        columns = self._done, self._received, self._draining, self._draining  # moving is a way of draining
+    def _take(self, reads: Spans, between_frames: memoryview, now: float) -> tuple[bytes, bytes]:
+        """Take whole frames in bulk. Returns the numbers that were heard, and the spans that are left."""
         heard, sent, blobs, rests, faults = _intake.parse(
-            reads.table, reads.data, between_frames, limits.WORKER_FRAME_BYTES, _values, *columns
+            reads.table, reads.data, between_frames, limits.WORKER_FRAME_BYTES, _values, *self._parsed
         )
         if len(reads.data) > limits.VALUE_BYTES:
             blobs = [blob[: limits.VALUE_BYTES + 1] for blob in blobs]  # enough for the shard to refuse it
@@ -229,7 +238,7 @@ class Workers:
             self._send_rows(*self._tasks.take_rows(sent, blobs, now))
         for number, fault in faults.items():
             self.reject(number, ProtocolError(fault))
-        return heard, Spans(rests, reads.data)
+        return heard, rests
 
     def _send_rows(self, frames: bytes, bulky: list[tuple[int, bytes, bool]]) -> None:
         if frames:

@@ -158,13 +158,16 @@ class Sockets:
         """One read from every connection that has something."""
         most = len(self._open) + len(self._shaking) + 1
         table, data, ready = _bulk.read_ready(self._epoll.fileno(), most, self._modes)
-        reads, unread = Spans(table, data), memoryview(ready).cast("i")
+        reads, self._write_budget = Spans(table, data), WRITE_BUDGET_BYTES
         if self._encryption and table:
             reads = self._convert(self._encryption.decrypt, reads)
+        if not (ready or self._backlogs or self._newcomers or self._shaking):
+            self._polled = self._emptied = now
+            return reads
+        unread = memoryview(ready).cast("i")
         others = [connection for connection in unread if connection not in self._open]
         if len(others) < len(unread):
             self._lose(*(connection for connection in unread if connection in self._open))
-        self._write_budget = WRITE_BUDGET_BYTES
         for connection in list(self._backlogs):
             self._drain(connection)
         self._admit(others, now)
@@ -174,6 +177,8 @@ class Sockets:
         small, rest = _bulk.pick_small(writes.table, self._modes)
         wire = self._for_the_wire(Spans(small, writes.data))
         unsent = _bulk.write_direct(wire.table, wire.data, self._modes, self._descriptors)
+        if not (unsent or rest):
+            return
         for connection, data in Spans(unsent, wire.data):
             backlog = self._backlogs.setdefault(connection, Backlog())
             backlog.ready += data
