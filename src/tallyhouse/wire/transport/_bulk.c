@@ -29,7 +29,9 @@ static PyObject *read_ready(PyObject *module, PyObject *args) {
     BORROWED(modes);
     if (!PyArg_ParseTuple(args, "iiy*", &epoll, &most, &modes)) return NULL;
     REQUIRE(most > 0);
-    BUFFER(found); BUFFER(table); BUFFER(data); BUFFER(others);
+    static Buffer data; /* kept, since the allocator may give so much back to the kernel each time that it is freed */
+    data.size = 0;
+    BUFFER(found); BUFFER(table); BUFFER(others);
     struct epoll_event *events = (void *)reserve(&found, most * sizeof *events);
     int count = epoll_wait(epoll, events, most, 0);
     if (count < 0) return PyErr_SetFromErrno(PyExc_OSError);
