@@ -7,13 +7,13 @@ from tallyhouse.wire.columns import Column
 def parse(
     table: bytes,
     data: bytes,
-    between_frames: Column,
+    between_frames: Column | memoryview,
     most_bytes: int,
     decode: Callable[[bytes], tuple[bytes, list[bytes]]],
-    done: Column,
-    received: Column,
-    leaving: Column,
-    moving: Column,
+    done: Column | memoryview,
+    received: Column | memoryview,
+    leaving: Column | memoryview,
+    moving: Column | memoryview,
     /,
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
     """Takes the whole frames that start each span, where `between_frames`.

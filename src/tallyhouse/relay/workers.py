@@ -26,7 +26,7 @@ from tallyhouse.relay.bulky import Bulky
 from tallyhouse.timers import GATEWAY_BEAT_S
 from tallyhouse.wire import relay as link
 from tallyhouse.wire import worker as wire
-from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.columns import true_at
 from tallyhouse.wire.frames import HEADER, PROTOCOL, check_protocol, decode, frame, joined
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
@@ -88,7 +88,7 @@ class Workers:
         flags = self._draining, self._ready, self.live
         self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
-        # An array takes longer to lend its memory than a look at forty workers does. Moving is a way of draining.
+        # A view lends its memory far more quickly than an array. Moving is a way of draining.
         self._parsed = [each.data for each in (self._done, self._received, self._draining, self._draining)]
         self._between_frames = self._streams.between_frames.data
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link
