@@ -81,7 +81,9 @@ def test_one_that_never_comes_back_is_awaited_only_for_the_patience(fault):
 
 
 @pytest.mark.parametrize("elects", [False, True])
-@pytest.mark.parametrize("fault", [lose_its_node, send_it_away])
+@pytest.mark.parametrize(
+    "fault", [lose_its_node, lose_its_node_with_the_leader, restart_its_node_and_then_elect, send_it_away]
+)
 def test_nobody_is_awaited_past_a_grace_once_all_are_back(fault, elects):
     bench, worker = fleet(patience=30)
     fault(bench, worker)

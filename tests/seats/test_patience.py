@@ -154,12 +154,12 @@ def test_a_connection_that_closes_after_its_worker_has_moved_on_cuts_nothing_sho
     assert_awaited_for(bench, 13)
 
 
-def test_a_new_leader_awaits_a_worker_that_had_hung_up_for_a_grace_only():
+def test_a_new_leader_awaits_a_worker_that_had_hung_up_for_the_rest_of_its_grace():
     bench, slow = at_work()
     slow.hang_up()
     bench.run(1)
     bench.elect()
-    assert_awaited_for(bench, 3)
+    assert_awaited_for(bench, 2.2)  # the clock stood still since the last briefing
 
 
 def test_a_new_leader_has_the_whole_patience_for_a_worker_that_had_hung_up_and_come_back():

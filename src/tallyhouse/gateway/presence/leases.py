@@ -87,9 +87,11 @@ class Leases:
         self.leavers = Leavers()
         self.excused_since = -math.inf  # the latest start of a grace
         self.silent_since = -math.inf  # the latest last frame of any worker that has been judged silent
+        self.revived_at = -math.inf  # and the latest that any had come back, from a silence or elsewhere
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
         self._serial = 0
+        self._came_back = np.zeros(size)  # when each last did; infinite while it is silent
         self._just_closed: list[tuple[int, Kind, Mover]] = []  # a lease, and the rest of its _Absentee
         self._forget_at: deque[tuple[float, int]] = deque()  # each closing
         self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
@@ -113,6 +115,7 @@ class Leases:
         self._serial += 1
         self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
         self.reached_at[connections] = self._roster.detector.heard[connections]
+        self._came_back[connections] = self._roster.returned_at[connections]
 
     def close(self, connections: Column, cause: Cause, since: float = math.inf) -> None:
         """Call it while they are still on the roster. `since` is when their relay was lost, if it was."""
@@ -180,6 +183,7 @@ class Leases:
         silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
         self.reached_at[changed] = np.maximum(roster.detector.heard[changed], stalled_until)
         self.silent_since = float(roster.detector.heard[silenced].max(initial=self.silent_since))
+        self._note_relapses(changed[live[changed] >= 0], silenced, now)
         self.live[top], self._able[top] = live, able
         in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
         draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
@@ -205,6 +209,11 @@ class Leases:
 
     def has_any_in_transit(self, now: float) -> bool:
         return any(mover.due >= now for mover in self.movers(now))
+
+    def _note_relapses(self, live: Column, silenced: Column, now: float) -> None:
+        came_back = self._came_back[silenced]
+        self.revived_at = float(came_back.max(where=came_back < math.inf, initial=self.revived_at))
+        self._came_back[silenced], self._came_back[live] = math.inf, np.minimum(self._came_back[live], now)
 
     def _cause(self, lease: int, now: float) -> Cause:
         cause = self.closings[lease].cause

@@ -309,7 +309,8 @@ class SeatLog(Struct, array_like=True, gc=False):
     dropped: bytes = b""
     handed_back: bytes = b""
     drained: bytes = b""
-    gone: bytes = b""  # seats whose workers had ended, hung up or outlasted the patience
+    gone: bytes = b""  # seats whose workers had ended, or were no longer awaited
+    awaited: list[tuple[float, bool, bytes]] = []  # since when, and whether their connections had closed
 
 
 class Round(Struct, array_like=True, gc=False):

@@ -2,8 +2,11 @@
 
 import math
 import random
+import zlib
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -55,6 +58,8 @@ class Session:
     cut_off_at: float = -math.inf  # the same, if it then missed them all
     deafness: tuple[float, int] = -math.inf, 0  # as it last reported: when, and to how many workers
     silent_since: float = -math.inf  # likewise
+    briefed_until: float = -math.inf  # an earlier session had told its leader all that it knew then
+    told_workers: bytes | None = None  # as in its last `Briefing`
     unread: deque[tuple[int, float]] = field(default_factory=deque)  # updates' serials, and when they left
     has_told_all: bool = False  # of the seats that it had when the session began
     opened_at: float | None = None  # since when it has been taking workers
@@ -221,6 +226,16 @@ class Session:
         """For an input that will go in its next update, or in the one after."""
         if size >= SMALL_INPUT_BYTES:
             self.unread_inputs.append((self.updates + 1, size))
+
+
+def checksum(sessions: Iterable[Session]) -> int:
+    """Of their gateways' names, in any order."""
+    return sum([_checksum(session.name) for session in sessions])
+
+
+@cache
+def _checksum(name: Name) -> int:
+    return zlib.crc32(repr(name).encode())
 
 
 def preferred(sessions: list[Session], need: Need, seats: int, place: tuple[int, int]) -> list[Session]:

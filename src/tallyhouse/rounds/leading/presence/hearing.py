@@ -3,7 +3,7 @@
 It runs no further than the greeted time (see outlook.py), and three things hold it back from that:
 
 - It leaves out the times in which some gateway heard none of its workers, most nodes took none, or the
-  leader stood still.
+  shard had no running leader.
 - A patience that covers every way back also leaves out the times in which some gateway heard many of them
   late, as when its network loses packets. A shorter one cannot afford to, since a busy fleet looks the same.
 - After an **upset** it waits for a grace. A gateway was lost, or gave no welcome, so a worker that was back
@@ -14,8 +14,10 @@ import math
 from collections import deque
 
 from tallyhouse.timers import LONGEST_GRACE_S, grace_s
+from tallyhouse.wire.mesh import Briefing
 
-MOST_STOPS = 64
+MOST_STOPS = 64  # that are kept apart,
+BRIEFED_STOPS = 4  # and in a briefing
 MOST_GRACES = 3
 UPSET_STEP_S = 0.05  # upsets this close together are remembered as one
 
@@ -37,13 +39,14 @@ class Stops:
             else:
                 start, end = min(start, first), max(end, last)
         stops += [(start, end), *reversed(later)]
-        if len(stops) > MOST_STOPS:  # the oldest moves up to the next, which shortens no wait
-            (first, last), (start, end) = stops[:2]
-            stops[:2] = [(start - (last - first), end)]
+        self._stops = _at_most(MOST_STOPS, stops)
 
     @property
     def last_end(self) -> float:
         return self._stops[-1][1] if self._stops else -math.inf
+
+    def after(self, time: float) -> list[tuple[float, float]]:
+        return _at_most(BRIEFED_STOPS, [stop for stop in self._stops if stop[1] > time])
 
     def before(self, time: float, seconds: float) -> float:
         """The latest moment from which the clock had run for so long by that time."""
@@ -53,6 +56,14 @@ class Stops:
             if start < time:
                 time, seconds = start, seconds - max(0.0, time - end)
         return time - seconds
+
+
+def _at_most(most: int, stops: list[tuple[float, float]]) -> list[tuple[float, float]]:
+    """The oldest move up to the next, which shortens no wait."""
+    if len(stops) <= most:
+        return stops
+    (start, end), *rest = stops[-most:]
+    return [(start - sum(last - first for first, last in stops[:-most]), end), *rest]
 
 
 class Hearing:
@@ -78,16 +89,39 @@ class Hearing:
         while upsets[0][1] < greeted - (MOST_GRACES + 1) * LONGEST_GRACE_S:
             upsets.popleft()
 
+    def holding_upset(self, greeted: float) -> tuple[float, float] | None:
+        """One that would hold the clock as long as all of them do."""
+        heard = self._held_at(LONGEST_GRACE_S, greeted)
+        return (heard, self._upsets[-1][1]) if heard < math.inf else None
+
+    def stops_after(self, time: float) -> tuple[tuple[float, float, bool], ...]:
+        if self._lossy.last_end <= time:
+            return ()
+        deaf = self._deaf.after(time)
+        return tuple((*stop, stop in deaf) for stop in dict.fromkeys(deaf + self._lossy.after(time)))
+
+    def go_on(self, earlier: Briefing, led_at: float) -> None:
+        """From where an earlier leader's clock stood."""
+        for stop in (*earlier.stops, (earlier.heard_until, led_at, True)):
+            self.stop(*stop)
+        if earlier.upset:
+            self._upsets.appendleft(earlier.upset)
+
     def has_run(self, seconds: float, since: float, greeted: float) -> bool:
         """For so long, whatever the upsets."""
         return self._deaf.before(greeted, seconds) >= since
 
     def ran_out(self, patience: float, greeted: float, minds_loss: bool = True) -> float:
         """Every wait of this length that began by the time returned is over."""
-        grace, heard = grace_s(patience), greeted
-        for began, at in reversed(self._upsets):
-            if at + grace <= heard:
-                break
-            heard = min(heard, began)
+        grace = grace_s(patience)
+        heard = min(greeted, self._held_at(grace, greeted))
         stops = self._lossy if minds_loss and patience >= LONGEST_GRACE_S else self._deaf
         return stops.before(max(heard, greeted - MOST_GRACES * grace), patience)
+
+    def _held_at(self, grace: float, greeted: float) -> float:
+        held = math.inf
+        for began, at in reversed(self._upsets):
+            if at + grace <= min(held, greeted):
+                break
+            held = min(held, began)
+        return held

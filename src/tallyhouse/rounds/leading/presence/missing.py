@@ -4,25 +4,32 @@ A grace covers every way back of a worker that is well. One that is paused or st
 longer patience awaits it by name, and is over as soon as everyone is back. Gateways name the workers that
 are **away** from them, and the leader keeps the last word of each gateway that it has lost.
 
-Workers are **unnamed** if their gateway had too many to name, or was lost with an earlier leader. Any
-seat may then be waiting for one. Gateways carry what the next leader needs to tell that: see `Service`.
+A leader's briefing names the whole fleet, so the next one can tell who is missing even if their gateway was
+lost too. Workers are **unnamed** if they were too many for that. Any seat may then be waiting for one.
 """
 
 import math
 from collections.abc import Iterable, Iterator
 
+import numpy as np
+
 from tallyhouse.model.job import Need
-from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Name, Session
+from tallyhouse.rounds.leading.presence.gateways import NEWS_S, NO_SUPPLY, Session
+from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.timers import BEAT_S
-from tallyhouse.wire.mesh import AWAY, Report, Service, Supply
+from tallyhouse.wire.mesh import AWAY, Briefing, Report, Supply
+
+BRIEFED_NAMES = 16_384  # at most, in one briefing's copies for all the gateways
 
 
 class Missing:
-    def __init__(self, sessions: Iterable[Session], led_at: float) -> None:
-        """`led_at` is minus infinity for a shard's first leader."""
-        self._sessions, self._led_at = sessions, led_at
-        self._inherited = Service()
-        self._has_survived: dict[Name, bool] = {}  # since the last leader
+    def __init__(self, sessions: Iterable[Session], succession: Succession) -> None:
+        self.fleet: bytes | None = None  # for `Briefing.workers`
+        self._sessions, self._succession = sessions, succession
+        self._inherited: set[int] | None = None  # the last leader's workers, until a gateway names them
+        self._rolls: set[bytes] = set()  # of all gateways and needs, as of the last review,
+        self._enrolled: set[int] = set()  # and their workers
+        self._named: set[int] = set()  # in `fleet`
         self._lost: dict[Session, float] = {}
         self._came_to: dict[int, tuple[Session, float]] = {}  # where and when each returner last did
         self._found: dict[tuple[Need, float], set[int] | None] = {}  # since the last news
@@ -31,15 +38,16 @@ class Missing:
     @property
     def since(self) -> float:
         """The last loss of a gateway whose workers are not all accounted for."""
-        return max([self._unnamed_since, *self._lost.values()])
+        return max([self._inherited_since, *self._lost.values()])
 
-    def greet(self, session: Session, service: Service) -> None:
-        """A gateway that brings an earlier session's `service` still knows of that session's workers."""
-        self._inherited, has_survived = max(self._inherited, service), service.open_at > -math.inf
-        self._has_survived.setdefault(session.name, has_survived)
-        if has_survived and session.earlier:
+    def greet(self, session: Session, briefing: Briefing) -> None:
+        """A gateway that brings an earlier session's briefing still knows of that session's workers."""
+        if briefing.term and session.earlier:
             self._lost.pop(session.earlier, None)
         session.earlier = None
+
+    def inherit(self, workers: bytes | None) -> None:
+        self._inherited, self._found = None if workers is None else set(_ids(workers)), {}
 
     def hear(self, session: Session, report: Report, clock: float) -> None:
         if report.returners:
@@ -57,10 +65,10 @@ class Missing:
             self._found[key] = self._find(*key)
         return self._found[key]
 
-    def review(self, ran_out: float, clock: float) -> None:
-        """Forget what even the longest patience has no use for."""
+    def review(self, ran_out: float, by_name: bool, clock: float) -> None:
+        """Forget what even the longest patience has no use for. `by_name` if that one awaits workers so."""
         self._found = {}
-        if clock < self._reviewed_at + BEAT_S:
+        if clock < self._reviewed_at + NEWS_S:
             return
         self._reviewed_at = clock
         if self._tidied_at < ran_out:
@@ -74,20 +82,46 @@ class Missing:
                 for session, at in self._lost.items()
                 if at > ran_out and not self._is_accounted_for(session, here, ran_out)
             }
+        named = self._name_all(ran_out) if by_name else None
+        if named is None:
+            self.fleet = None
+        elif self.fleet is None or named != self._named:
+            self.fleet, self._named = np.array(sorted(named), "<u8").tobytes(), named
 
     @property
-    def _unnamed_since(self) -> float:
-        has_all = 0 < self._inherited.gateways <= sum(self._has_survived.values())
-        return min(self._led_at, self._inherited.missing_since) if has_all else self._led_at
+    def _inherited_since(self) -> float:
+        return -math.inf if self._inherited == set() else self._succession.missing_since
+
+    def _name_all(self, ran_out: float) -> set[int] | None:
+        """Every worker that is able or awaited. It also strikes those off `_inherited`."""
+        sessions = [*self._sessions, *self._lost]
+        supplies = [(each, supply) for each in sessions for supply in each.supply.values()]
+        is_unnamed = any(supply.is_unnamed for _, supply in supplies)
+        if is_unnamed and not self._inherited:
+            return None
+        if (rolls := {supply.roll for each, supply in supplies if not each.lost}) != self._rolls:
+            self._rolls, self._enrolled = rolls, set(_ids(b"".join(rolls)))
+        away = (self._last_at(each, supply, ran_out) for each, supply in supplies if supply.away or each.lost)
+        named = self._enrolled.union(*away)
+        if self._succession.missing_since <= ran_out:
+            self._inherited = set()
+        elif self._inherited:
+            self._inherited = self._inherited.difference(named, self._came_to)
+        if is_unnamed or self._inherited is None or not all(each.supply for each in sessions):
+            return None
+        named |= self._inherited
+        return named if len(named) * len(sessions) <= BRIEFED_NAMES else None
 
     def _find(self, need: Need, ran_out: float) -> set[int] | None:
         lost = [session for session, at in self._lost.items() if at > ran_out]
         upset = (each for each in self._sessions if max(each.excused_since, each.silent_since) > ran_out)
         is_unnamed = any(each.supply.get(need, NO_SUPPLY).is_unnamed for each in (*lost, *upset))
-        if is_unnamed or self._unnamed_since > ran_out:
+        inherited = self._inherited if self._inherited_since > ran_out else set()
+        if is_unnamed or inherited is None:
             return None
         supplies = ((each, each.supply.get(need, NO_SUPPLY)) for each in (*self._sessions, *lost))
         away = {worker for session, supply in supplies for worker in self._last_at(session, supply, ran_out)}
+        away |= inherited  # whatever their handlers
         rolls = (
             _ids(each.supply.get(need, NO_SUPPLY).roll)
             for each in self._sessions

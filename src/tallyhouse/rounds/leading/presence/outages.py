@@ -36,7 +36,7 @@ class Outages:
         times, most = sorted(opened.values()), nodes // 2
         if len(times) <= most:
             return -math.inf if self._is_founding else max(times[-1], lost_at) + LONGEST_GRACE_S
-        since, (open_at, resumed_at, *_) = times[most], self.service
+        since, (open_at, resumed_at) = times[most], self.service
         if self._is_founding:
             self._is_founding, open_at = False, since + FOUNDING_S
         if since > open_at:

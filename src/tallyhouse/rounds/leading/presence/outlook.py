@@ -36,6 +36,8 @@ class Outlook(NamedTuple):
     has_bystanders: bool = False  # whose workers it hears of late
     is_split: bool = False  # nodes that it has lost may have kept their workers: see splits.py
     hearing: Hearing = Hearing()
+    is_briefed: bool = False  # so that clock reaches back before this leader: see succession.py
+    orphaned_at: float = math.inf  # and the latest that an earlier leader can have lost a gateway
 
     def had_fault_since(self, time: float) -> bool:
         """Whether the shard has changed its leader, lost a gateway or been unable to hear."""

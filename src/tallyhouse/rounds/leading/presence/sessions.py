@@ -17,12 +17,13 @@ from collections.abc import Iterable, Iterator
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.bystanders import Bystanders
-from tallyhouse.rounds.leading.presence.gateways import Name, Session
+from tallyhouse.rounds.leading.presence.gateways import Name, Session, checksum
 from tallyhouse.rounds.leading.presence.hearing import Hearing
 from tallyhouse.rounds.leading.presence.missing import Missing
 from tallyhouse.rounds.leading.presence.outages import Outages
 from tallyhouse.rounds.leading.presence.outlook import LAG_S, Outlook
 from tallyhouse.rounds.leading.presence.splits import Splits
+from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.rounds.leading.seating.seat_table import Witness
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, awaits_by_name, grace_s
@@ -32,8 +33,8 @@ from tallyhouse.wire.mesh import (
     LEAD_BEAT_S,
     LEAD_SILENT_S,
     UNHEARD_SPANS_S,
+    Briefing,
     Report,
-    Service,
     Survivors,
     Update,
 )
@@ -69,7 +70,9 @@ class Sessions:
         self._rolls_until: dict[Need, float] = {}  # see roll_call.py
         self.patience = math.inf  # the longest of the shard's jobs and open rounds
         self.hearing = Hearing()
-        self._missing = Missing(self, -math.inf if is_founding else clock)
+        led_at = -math.inf if is_founding else clock
+        self._succession = Succession(term, rounds.logged_term, self.hearing, led_at)
+        self._missing = Missing(self, self._succession)
         self.outages = Outages(is_founding)
         self.splits = Splits(surroundings)
         self.bystanders = Bystanders(rounds, clock)
@@ -78,7 +81,8 @@ class Sessions:
         self._started = 0
         self._looked = self._busy_since = self._led_at = clock
         self._patience = LEAD_SILENT_S
-        self._lost_at = -math.inf if is_founding else clock  # the last leader's gateways may be lost with it
+        self._lost_at = led_at  # the last leader's gateways may be lost with it
+        self._ran_out = -math.inf  # for the longest patience, as of the last `judge`
 
     def __iter__(self) -> Iterator[Session]:
         return (session for session in self._named.values() if not session.lost)
@@ -86,11 +90,6 @@ class Sessions:
     @property
     def judged_at(self) -> float:
         return self._looked
-
-    @property
-    def service(self) -> Service:
-        gateways = sum(bool(session.reports or session.earlier) for session in self)
-        return self.outages.service._replace(gateways=gateways, missing_since=self._missing.since)
 
     @property
     def silent_s(self) -> float:
@@ -173,9 +172,12 @@ class Sessions:
             self._lost_at = clock
         if report.is_cut_short:
             self._upset(clock)
-        if report.service:
+        if report.service and report.briefing:
             self.outages.hear(report.service)
-            self._missing.greet(session, report.service)
+            session.briefed_until = report.briefing.heard_until
+            self._missing.greet(session, report.briefing)
+            if self._succession.greet(session.name, report.briefing, clock):
+                self._missing.inherit(report.briefing.workers)
         if awaits_by_name(self.patience):
             self._missing.hear(session, report, clock)
         self.splits.hearsay.hear(report.heard_of.items())
@@ -183,10 +185,25 @@ class Sessions:
         if (uneven_at := min(clock, report.uneven_at)) > clock - LONGEST_GRACE_S:
             self.hearing.stop(uneven_at - UNHEARD_S, uneven_at, is_deaf=False)
         if report.rounds:
-            witness = Witness(session.silent_since, session.deaf_at, session.cut_off_at, self.hearing)
+            relapsed = report.revived_at >= session.briefed_until - BEAT_S
+            witness = Witness(
+                session.silent_since, session.deaf_at, session.cut_off_at, self.hearing, relapsed
+            )
             self._rounds.hear(session.number, report.rounds, clock, witness)
         self._rounds.hear_retries(report.retrying)
         return True
+
+    def brief(self, updates: list[tuple[Name, Update]]) -> None:
+        """Add what the next leader will need. Until this one has taken over, the last one's word stands."""
+        service, fleet = self.outages.service, self._missing.fleet
+        briefing = None if self.takeover_ends or not updates else self._briefing()
+        for name, update in updates:
+            session, update.service = self._named[name], service
+            if briefing:
+                update.has_same_workers = fleet is not None and session.told_workers is fleet
+                is_news = fleet is not None and not update.has_same_workers
+                update.briefing = briefing._replace(workers=fleet) if is_news else briefing
+                session.told_workers = fleet
 
     def hear_slow(self, name: Name, clock: float) -> None:
         session = self._named[name]
@@ -276,7 +293,9 @@ class Sessions:
         self.splits.judge(self, clock)
         if self.outlook.greeted > -math.inf:
             self.hearing.stop(self.outlook.greeted, min(greeted, outage_ends - LONGEST_GRACE_S))
-        self._missing.review(self.hearing.ran_out(self.patience if self.needs else 0.0, greeted), clock)
+        if self._succession.settle(self, horizon, clock):
+            self._rounds.touch(self._rounds.awake)
+        self._review_missing(greeted, clock)
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
             greeted=greeted,
@@ -290,7 +309,33 @@ class Sessions:
             has_bystanders=any(session.leeway_s for session in self),
             is_split=greeted < self.splits.split_at + LONGEST_GRACE_S,
             hearing=self.hearing,
+            is_briefed=self._succession.is_briefed,
+            orphaned_at=self._succession.lost_at,
         )
+
+    def _briefing(self) -> Briefing:
+        known = [session for session in self if session.reports or session.earlier]
+        own_loss = self._lost_at if self._lost_at > self._succession.led_at else -math.inf
+        stops = self.hearing.stops_after(self._ran_out)
+        if self._succession.led_at > self._ran_out and not self._succession.is_briefed:
+            stops += ((-math.inf, self._led_at, True),)
+        return Briefing(
+            self._term,
+            self._looked,
+            self.outlook.greeted,
+            stops,
+            self.hearing.holding_upset(self.outlook.greeted),
+            checksum(known),
+            max(own_loss, self._succession.lost_at, self.splits.split_at),
+            self._missing.since,
+        )
+
+    def _review_missing(self, greeted: float, clock: float) -> None:
+        patience, fleet = self.patience if self.needs else 0.0, self._missing.fleet
+        self._ran_out = self.hearing.ran_out(patience, greeted)
+        self._missing.review(self._ran_out, awaits_by_name(patience), clock)
+        for session in self if self._missing.fleet is not fleet else ():
+            session.updated_at = -math.inf
 
     def _upset(self, at: float) -> None:
         """Any worker that was on its way back, with or without a seat, may have lost its way again."""

@@ -1,6 +1,7 @@
 """Sets of seats, each in doubt until some time. waits.py says what for."""
 
 import math
+from collections.abc import ItemsView
 
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
@@ -20,6 +21,9 @@ class Doubts:
             self._seats[until] = self._seats.get(until, 0) | seats
             self.all |= seats
             self.soonest = min(self.soonest, until)
+
+    def items(self) -> ItemsView[float, Bitmap]:
+        return self._seats.items()
 
     def after(self, time: float) -> Bitmap:
         if time >= self.soonest:

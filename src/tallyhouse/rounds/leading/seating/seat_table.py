@@ -2,14 +2,13 @@
 
 It has three sources. Results say which seats are fresh or failed. Each gateway's latest report says which
 its workers hold, and replaces that gateway's last. The log keeps what a lost gateway could not say again:
-which seats were offered, in which zone, and how far each attempt got (see attempts.py).
+which seats were offered, in which zone, how far each attempt got (see attempts.py), and when each wait began.
 
 A seat that a gateway stops reporting as running does not leave the quorum's base at once. It is **in doubt**
 until the horizon (see outlook.py) has reached that report, so that no other gateway can have the worker
 without having said so. And its worker is **awaited**, unless its fate is known: see waits.py.
 
-A new leader awaits every seat's worker afresh. While the network may be split (see splits.py), a seat that a
-worker held at a lost gateway stays in doubt.
+While the network may be split (see splits.py), a seat that a worker held at a lost gateway stays in doubt.
 """
 
 import math
@@ -26,11 +25,11 @@ from tallyhouse.rounds.leading.presence.outlook import HORIZON_SLACK_S, Outlook
 from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.leading.seating.doubts import Doubts
 from tallyhouse.rounds.leading.seating.labels import Evidence, Labels
-from tallyhouse.rounds.leading.seating.waits import Waits
+from tallyhouse.rounds.leading.seating.waits import Wait, Waits
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.rounds.replicated.state import SeatLog
-from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
+from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S, awaits_by_name
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
 from tallyhouse.wire.mesh import Progress, RoundSeats
@@ -78,6 +77,7 @@ class Witness(NamedTuple):
     deaf_at: float = -math.inf  # see sessions.py
     cut_off_at: float = -math.inf
     hearing: Hearing = Hearing()  # the cluster's
+    has_relapse: bool = True  # a worker may have come back and fallen silent again, with no leader told
 
     def weigh(self, progress: Progress, share: Share, clock: float) -> Progress:
         """A task whose worker fell silent before it acknowledged it may never have arrived.
@@ -118,7 +118,8 @@ class SeatTable:
         self._verdicts = Doubts()  # seats that a gateway has given up on, until the horizon reaches that
         self._ended = 0  # seats whose last workers have let them go
         self._unacknowledged = 0  # by workers that fell silent, so that their tasks may never have come
-        self._logged_gone = 0  # see `_gone`
+        self._logged: tuple[Bitmap, list[Wait]] = 0, []  # the seats that were `_absent`, and their waits
+        self._undated = 0  # held when their sessions ended, so their workers' last frames are unknown
         self._parted = 0  # seats that a lost gateway had, and none has had since
         self._union: Share | None = None  # of all shares, until one changes
 
@@ -137,16 +138,17 @@ class SeatTable:
         for (seat, _), outcome in results.others.items():
             self._record(outcome, 1 << seat)
         self.attempts.reach(self.failed & ~self.retried)  # a first failure is not logged twice
-        waits, self._logged_gone = self.waits, unpack(log.gone)
-        unclaimed = self.seats & ~(self.attempts.offered | self.attempts.spent)
-        unheard = self.seats & ~(self._logged_gone | self.failed & ~self.retried)
-        waits.await_silent(unheard & ~self.attempts.unsent, clock)
-        waits.await_closed(self._logged_gone, clock)
-        waits.share(self.attempts.redealt)
-        waits.reserve(self.seats & ~unclaimed, clock + waits.grace_s)
-        waits.reserve(
-            unclaimed, min(clock + waits.grace_s, max(started + waits.grace_s, clock + RECONNECT_S))
-        )
+        waits, attempts, gone, reserved = self.waits, self.attempts, unpack(log.gone), Doubts()
+        logged = [(since, is_closed, unpack(seats)) for since, is_closed, seats in log.awaited]
+        absent = gone | bitmaps.union(seats for *_, seats in logged)
+        self._logged, self._undated = (absent, logged), self.seats & ~absent
+        orphans = self._undated & ~(attempts.unsent | self.failed & ~self.retried)
+        unclaimed, grace = self._undated & ~(attempts.offered | attempts.spent), waits.grace_s
+        reserved.add(self._undated & ~unclaimed, clock + grace)
+        reserved.add(unclaimed, min(clock + grace, max(started + grace, clock + RECONNECT_S)))
+        waits.inherit(orphans, gone, logged, reserved, clock)
+        waits.share(attempts.redealt)
+        waits.prolong(orphans & attempts.redealt, clock)  # the log has no wait for their earlier workers
 
     def widen(self, fanout: int) -> None:
         """For another wave."""
@@ -217,6 +219,7 @@ class SeatTable:
         share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
         share.finished, share.versatile = report.finished, report.versatile
         self._parted &= ~share.running
+        self._undated &= ~share.running
         self._ended &= ~share.running
         if report.fills == share.fills:
             attempts.unsent |= share.withdrawing & share.withdrawn
@@ -224,8 +227,8 @@ class SeatTable:
         sent_before, is_for_log = attempts.sent, False
         elsewhere = self.waits.unheard and self.waits.unheard & ~(share.offered | share.running | self.fresh)
         share.progress = report.progress
-        if elsewhere:  # a worker that has brought one of them here is unheard again already
-            self.waits.await_silent(elsewhere & share.offered, witness.silent_since)
+        if elsewhere and (unheard := elsewhere & share.offered):
+            self._await_unheard(unheard, report, witness)
         for progress in report.progress:
             is_for_log |= attempts.hear(witness.weigh(progress, share, clock))
             if self._unacknowledged:
@@ -237,9 +240,18 @@ class SeatTable:
                 each.silenced &= ~returned
         if lost or report.absences or report.ended or share.behind_relays:
             lost |= self._await_workers(share, report, lost, witness, clock)
-        is_for_log |= self._gone() != self._logged_gone & ~self.fresh
+        is_for_log = is_for_log or self.has_unlogged_waits()
         frees_seats = lost & ~attempts.reached or attempts.dropped | attempts.handed_back != given_up_before
         return News(is_for_log, bool(had_queue or share.waiting or frees_seats), lost)
+
+    def _await_unheard(self, seats: Bitmap, report: RoundSeats, witness: Witness) -> None:
+        """For awaited seats whose workers are not live when a session first tells of them."""
+        dated = bitmaps.union(unpack(each.seats) for each in report.absences if not each.was_silent)
+        self.waits.await_silent(
+            seats & self._undated & (~dated | self.attempts.redealt), witness.silent_since
+        )
+        if witness.has_relapse:
+            self.waits.prolong(seats, witness.silent_since)
 
     def _await_workers(
         self, share: Share, report: RoundSeats, lost: Bitmap, witness: Witness, clock: float
@@ -277,12 +289,21 @@ class SeatTable:
         self.waits.end(seats)
         self._ended |= seats
 
-    def _gone(self) -> Bitmap:
-        """Seats whose workers a new leader need not await for longer than a grace."""
-        if self.waits.patience <= LONGEST_GRACE_S:
-            return 0
-        union = self._all_shares()
-        return self.attempts.taken & ~(self.fresh | union.running | union.queued | self.waits.unheard)
+    def has_unlogged_waits(self) -> bool:
+        """A brief patience is not worth logging: a new leader starts it again."""
+        if not awaits_by_name(self.waits.patience):
+            return False
+        (logged, waits), absent = self._logged, self._absent()
+        if absent != logged & ~self.fresh:
+            return True
+        changed, self.waits.changed = self.waits.changed & absent, 0
+        return bool(changed) and self.waits.to_log(absent) != waits
+
+    def _absent(self) -> Bitmap:
+        """Seats that have lost their workers, at times that this leader knows."""
+        union, waits = self._all_shares(), self.waits
+        seats = (self.attempts.taken | waits.begun) & ~(self.fresh | union.running | union.queued)
+        return seats and seats & ~(self.failed & ~self.retried | self.behind_relays | waits.orphans)
 
     def replaceable(self, outlook: Outlook, is_pressed: bool) -> Bitmap:
         """Seats that would be silent if their workers were not awaited, and that others may be offered.
@@ -321,6 +342,7 @@ class SeatTable:
         share, self._union = self.shares.pop(session), None
         self.waits.await_lost(share.running | share.queued, lost_at)
         self._parted |= share.running
+        self._undated |= share.running | share.queued | share.behind_relays
         return True
 
     @property
@@ -399,9 +421,14 @@ class SeatTable:
         return zones
 
     def take_log(self, version: str | None) -> SeatLog:
-        self._logged_gone = self._gone()
         log = self.attempts.to_log(self.zones(), version)
-        log.gone, log.dropped = pack(self._logged_gone), pack(self.attempts.dropped | self._unacknowledged)
+        log.dropped = pack(self.attempts.dropped | self._unacknowledged)
+        if awaits_by_name(self.waits.patience):
+            absent = self._absent()
+            waits = self.waits.to_log(absent) if absent else []
+            log.awaited = [(since, is_closed, pack(seats)) for since, is_closed, seats in waits]
+            log.gone = pack(absent & ~bitmaps.union(seats for *_, seats in waits))
+            self._logged = absent, waits
         return log
 
     def _share(self, session: int) -> Share:

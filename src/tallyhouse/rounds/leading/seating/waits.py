@@ -11,26 +11,83 @@ for long. So the same wait is also counted in plain time, after which another wo
 
 A wait does not end when its worker is back, since a running seat is labelled so anyway. It ends early only
 when that worker's fate is known.
+
+The log has the start of each wait, and a new leader goes on with it: see presence/succession.py.
 """
+
+import math
+from dataclasses import dataclass
 
 from tallyhouse.rounds.leading.presence.outlook import Outlook
 from tallyhouse.rounds.leading.seating.doubts import Doubts
-from tallyhouse.timers import RECONNECT_S, grace_s
-from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.timers import BEAT_S, RECONNECT_S, grace_s
+from tallyhouse.wire.bitmaps import Bitmap, union
+
+LOGGED_STARTS = (
+    32  # in one patience, at most. Waits that began close together are logged as the last of them.
+)
+
+Wait = tuple[float, bool, Bitmap]  # as in `SeatLog.awaited`
+
+
+@dataclass(slots=True)
+class _Inherited:
+    """Seats whose workers may have been at a gateway that was lost with an earlier leader."""
+
+    since: float
+    seats: Bitmap  # are awaited for a grace, as a worker may just have come back,
+    orphans: Bitmap  # and these for the patience, as the log shows them with workers
+    waits: list[Wait]  # from the log. Their seats count as orphans too, until the leader is briefed.
+    reserved: Doubts
+
+    @property
+    def unheard(self) -> Bitmap:
+        return self.seats & (self.orphans | union(seats for _, closed, seats in self.waits if not closed))
+
+    def starts(self, is_closed: bool) -> list[tuple[float, Bitmap]]:
+        waits = [*self.waits, (self.since, False, self.orphans)]
+        return [(since, seats & self.seats) for since, closed, seats in waits if closed == is_closed]
 
 
 class Waits:
-    __slots__ = "_closed", "_plain", "_reserved", "_shared", "_unheard", "grace_s", "patience"
+    __slots__ = (
+        "_closed",
+        "_inherited",
+        "_plain",
+        "_reserved",
+        "_shared",
+        "_unheard",
+        "changed",
+        "grace_s",
+        "patience",
+    )
 
     def __init__(self, patience: float) -> None:
         self.patience, self.grace_s = patience, grace_s(patience)
         self._unheard, self._closed = Doubts(), Doubts()  # by when each wait began
         self._plain, self._reserved = Doubts(), Doubts()  # by when each ends
         self._shared = 0
+        self._inherited: _Inherited | None = None
+        self.changed = 0  # seats whose waits have begun or ended; the owner clears it
+
+    def inherit(
+        self, orphans: Bitmap, gone: Bitmap, waits: list[Wait], reserved: Doubts, clock: float
+    ) -> None:
+        logged = gone | union(seats for *_, seats in waits)
+        self._inherited = _Inherited(clock, orphans | logged, orphans, waits, reserved)
+        self._plain.add(orphans, clock + self.patience)
+        for since, is_closed, seats in waits:
+            self._plain.add(seats, since + (self.grace_s if is_closed else self.patience))
+            self.reserve(seats, since + (min(self.grace_s, RECONNECT_S) if is_closed else self.grace_s))
 
     def await_silent(self, seats: Bitmap, heard_at: float) -> None:
-        self._unheard.add(seats, heard_at)
+        self.prolong(seats, heard_at)
         self._plain.add(seats, heard_at + self.patience)
+
+    def prolong(self, seats: Bitmap, heard_at: float) -> None:
+        """Their workers are awaited already, but may have been heard as late as this."""
+        self._unheard.add(seats, heard_at)
+        self.changed |= seats
 
     def await_lost(self, seats: Bitmap, since: float) -> None:
         """Their gateway or relay was lost, lags or sent them away."""
@@ -39,6 +96,7 @@ class Waits:
 
     def await_closed(self, seats: Bitmap, since: float) -> None:
         self._closed.add(seats, since)
+        self.changed |= seats
         self._plain.add(seats, since + self.grace_s)
         self.reserve(seats, since + min(self.grace_s, RECONNECT_S))
 
@@ -49,11 +107,14 @@ class Waits:
         """Their workers have been heard from since, if only to hang up."""
         self._plain.discard(seats)
         self._unheard.discard(seats & ~self._shared)
+        self.changed |= seats
+        if self._inherited:
+            self._inherited.seats &= ~seats | self._shared
 
     def end(self, seats: Bitmap) -> None:
         """Their workers have let them go."""
         self.cut_short(seats)
-        for doubts in self._closed, self._reserved:
+        for doubts in self._closed, self._reserved, *([self._inherited.reserved] if self._inherited else ()):
             doubts.discard(seats & ~self._shared)
 
     def share(self, seats: Bitmap) -> None:
@@ -63,22 +124,27 @@ class Waits:
     @property
     def begun(self) -> Bitmap:
         """Those that were awaited when last asked for, or have been since."""
-        return self._unheard.all | self._closed.all
+        return self._unheard.all | self._closed.all | (self._inherited.seats if self._inherited else 0)
 
     @property
     def unheard(self) -> Bitmap:
         """Likewise, for the whole patience."""
-        return self._unheard.all
+        return self._unheard.all | self._inherited.unheard if self._inherited else self._unheard.all
 
     def awaited(self, outlook: Outlook) -> Bitmap:
         hearing, greeted = outlook.hearing, outlook.greeted
-        seats = self._unheard.all and self._unheard.after(hearing.ran_out(self.patience, greeted))
+        seats = self._still_inherited(self._inherited, outlook) if self._inherited else 0
+        if self._unheard.all:
+            seats |= self._unheard.after(hearing.ran_out(self.patience, greeted))
         if self._closed.all:  # no loss of packets closes a connection
             seats |= self._closed.after(hearing.ran_out(self.grace_s, greeted, minds_loss=False))
         return seats
 
     def reserved(self, outlook: Outlook) -> Bitmap:
-        return self._reserved.after(outlook.greeted)
+        seats = self._reserved.after(outlook.greeted)
+        if self._inherited and outlook.greeted < outlook.orphaned_at + self.grace_s:
+            seats |= self._inherited.reserved.after(outlook.greeted)
+        return seats
 
     def worth_waiting_for(self, outlook: Outlook) -> Bitmap:
         return self._plain.after(outlook.greeted)
@@ -86,4 +152,45 @@ class Waits:
     @property
     def next_end(self) -> float:
         """Of the waits in plain time."""
-        return min(self._plain.soonest, self._reserved.soonest)
+        inherited = self._inherited.reserved.soonest if self._inherited else math.inf
+        return min(self._plain.soonest, self._reserved.soonest, inherited)
+
+    def to_log(self, seats: Bitmap) -> list[Wait]:
+        """The latest wait of each kind, for these seats."""
+        step_s, waits = max(BEAT_S, self.patience / LOGGED_STARTS), list[Wait]()
+        for is_closed, doubts in (False, self._unheard), (True, self._closed):
+            earlier = self._inherited.starts(is_closed) if self._inherited else []
+            rest, start = seats, math.inf
+            for since, some in sorted([*doubts.items(), *earlier], reverse=True):
+                if some := some & rest:
+                    if rest == seats or since < start - step_s:
+                        start = since
+                    else:
+                        some |= waits.pop()[2]
+                    rest &= ~some
+                    waits.append((start, is_closed, some))
+        return waits
+
+    @property
+    def orphans(self) -> Bitmap:
+        """Those that are awaited only because the leader is new."""
+        if not (inherited := self._inherited):
+            return 0
+        return inherited.orphans & inherited.seats & ~(self._unheard.all | self._closed.all)
+
+    def _still_inherited(self, inherited: _Inherited, outlook: Outlook) -> Bitmap:
+        if outlook.is_briefed and inherited.waits:
+            for since, is_closed, seats in inherited.waits:
+                (self._closed if is_closed else self._unheard).add(seats & inherited.seats, since)
+            inherited.waits = []
+        if outlook.orphaned_at < inherited.since:
+            inherited.since = outlook.orphaned_at
+            self.changed |= inherited.orphans
+        hearing, greeted, since = outlook.hearing, outlook.greeted, inherited.since
+        if since > hearing.ran_out(self.grace_s, greeted, minds_loss=False):
+            return inherited.seats
+        inherited.seats, inherited.reserved = inherited.unheard, Doubts()
+        if inherited.seats and since > hearing.ran_out(self.patience, greeted):
+            return inherited.seats
+        self._inherited = None
+        return 0
