@@ -11,13 +11,14 @@ import pytest
 from tallyhouse import limits, values
 from tallyhouse.drill import records
 from tallyhouse.gateway import core, outbox
-from tallyhouse.gateway.presence import relays
-from tallyhouse.gateway.seating import dispatch
+from tallyhouse.gateway.presence import census, leases, relays, roster
+from tallyhouse.gateway.seating import assignment, dispatch
 from tallyhouse.model import outcome, seal
 from tallyhouse.relay import workers
 from tallyhouse.rounds.leading.closing import verdict_rules
 from tallyhouse.rounds.replicated import run_rules
 from tallyhouse.wire import frames, mesh, relay, spans, worker
+from tallyhouse.wire.census import QUIET
 from tests.test_layers import SOURCE
 
 
@@ -67,6 +68,15 @@ FACTS = {
         f"FIELDS_BEFORE_START == {worker.Offer.__struct_fields__.index('start_ms')}",
         f"LINK_WORKERS == {limits.RELAY_WORKERS + 1} && FRAME_BYTES == {limits.WORKER_FRAME_BYTES}",
     ],
+    "gateway/presence/_scans.c": [
+        *equal(leases, "CONNECTION_BITS"),
+        *laid_out("Quiet", QUIET),
+        f"CONNECTIONS >= {core.CONNECTIONS} && ZONES >= {roster.ZONES}",
+        f"SPANS == {len(mesh.UNHEARD_SPANS_S)}",
+        f"DEPTHS == {len(mesh.ROOM_DEPTHS)} && DEEPEST == {mesh.ROOM_DEPTHS[-1]}",
+        f"DIRECT == {census._DIRECT} && RELAYED == {census._RELAYED}",
+    ],
+    "gateway/seating/_holds.c": [f"8 * HOLD_COLUMNS == {assignment.HOLD_BYTES}"],
     "relay/_tasks.c": laid_out("Worker", workers.WORKER),
     "wire/spans.h": laid_out("Span", packed(spans.SPAN), "connection start stop"),
     "model/outcome.h": [

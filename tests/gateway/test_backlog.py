@@ -6,11 +6,11 @@ from random import Random
 import numpy as np
 
 from tallyhouse.gateway.backlog import Backlog, blob_bytes
+from tallyhouse.gateway.batches import join_results
 from tallyhouse.limits import MIB
 from tallyhouse.rounds.leading.grants import LATE_TURN_S, ROOM_BYTES, UNUSED_S, Grants
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.values import BLOB, FLOAT
-from tallyhouse.wire.batches import join_results
 from tallyhouse.wire.mesh import RESULT, round_key
 from tests.gateway.bench import Bench
 

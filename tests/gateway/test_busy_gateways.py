@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tallyhouse.gateway import _intake, lanes, results
+from tallyhouse.gateway import _results, lanes, results
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
 from tallyhouse.gateway.presence import inventories
 from tallyhouse.gateway.seating import assignments, news, supply
@@ -178,10 +178,12 @@ def test_sorting_into_lanes_keeps_every_row_in_order_and_a_job_in_one_lane(seed)
     rows = np.zeros(random.integers(0, 9000), RESULT)
     rows["key"] = random.integers(1, 3000, len(rows)) << 32 | random.integers(1, 3, len(rows))
     rows["word"], rows["kind"] = np.arange(len(rows)), random.choice([1, 1, 2, BLOB], len(rows))
-    keys = rows["key"].tolist()
+    keys, blobs = rows["key"].tolist(), [b""] * np.count_nonzero(rows["kind"] == BLOB)
+    rows["word"][rows["kind"] == BLOB] = np.arange(len(blobs))
     open_rounds, distant = set(keys[::2]), set(keys[::3])
     urgent, *parts = (
-        np.frombuffer(each, RESULT) for each in _intake.sort_into_lanes(rows, open_rounds, distant, 5)
+        np.frombuffer(each, RESULT)
+        for each, _ in _results.sort_into_lanes(rows, blobs, open_rounds, distant, 5)
     )
     is_urgent = np.isin(rows["key"], np.array(list(open_rounds - distant), "u8")) | (rows["kind"] >= BLOB)
     assert urgent.tobytes() == rows[is_urgent].tobytes()

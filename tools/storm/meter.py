@@ -39,7 +39,7 @@ WRAPPED = {
         "gateway._intake": "parse route",
         "gateway._mail": "post tasks collect",
         "gateway.results": "ResultQueue.pass_tick ResultQueue.settle ResultQueue.take_batch "
-        "ResultQueue.take_names ResultQueue.upkeep",
+        "ResultQueue.introduce ResultQueue.upkeep",
         "rounds.leading.closing._verdicts": "decide",
         "rounds.replicated._sheet": "record seats_by_outcome",
     },

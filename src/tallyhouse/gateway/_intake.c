@@ -160,82 +160,9 @@ static PyObject *route(PyObject *module, PyObject *args) {
     return Py_NewRef(groups);
 }
 
-#define MOST_LANES 8
-#define MEMO_BITS 11
-
-static size_t slot_of(uint64_t origin) { return origin * 0x9E3779B97F4A7C15u >> (64 - MEMO_BITS); }
-
-/* 0 for a round that cannot wait, then the lanes of fresh work, then those of late work. -1 with an exception. */
-static int lane_of(uint64_t origin, PyObject *open_rounds, PyObject *distant, int lanes) {
-    OWNED key = PyLong_FromUnsignedLongLong(origin);
-    int is_open = key ? PySet_Contains(open_rounds, key) : -1;
-    int may_wait = is_open > 0 ? PySet_Contains(distant, key) : is_open < 0 ? -1 : 1;
-    return may_wait <= 0 ? may_wait : 1 + (int)((origin >> 32) * 0x9E3779B1u % 65521 % lanes) + (is_open ? 0 : lanes);
-}
-
-static PyObject *sort_into_lanes(PyObject *module, PyObject *args) {
-    BORROWED(rows);
-    PyObject *open_rounds, *distant;
-    int lanes;
-    if (!PyArg_ParseTuple(args, "y*OOi", &rows, &open_rounds, &distant, &lanes)) return NULL;
-    REQUIRE(0 < lanes && lanes <= MOST_LANES);
-    size_t count = COUNT(rows, Result), sizes[1 + 2 * MOST_LANES] = {0};
-    uint64_t keys[1 << MEMO_BITS];
-    int8_t known[1 << MEMO_BITS];
-    memset(known, -1, sizeof known);
-    BUFFER(picked);
-    uint8_t *places = (uint8_t *)reserve(&picked, count);
-    for (size_t at = 0; at < count; at++) {
-        Result row = AT(rows, Result, at);
-        size_t slot = slot_of(row.origin);
-        if (known[slot] < 0 || keys[slot] != row.origin) {
-            if ((known[slot] = lane_of(row.origin, open_rounds, distant, lanes)) < 0) return NULL;
-            keys[slot] = row.origin;
-        }
-        sizes[places[at] = has_blob(row.kind) ? 0 : known[slot]]++;
-    }
-    OWNED parts = PyList_New(1 + 2 * lanes);
-    Result *ends[1 + 2 * MOST_LANES];
-    for (int lane = 0; parts && lane <= 2 * lanes; lane++) {
-        PyObject *part = PyBytes_FromStringAndSize(NULL, sizes[lane] * sizeof(Result));
-        if (!part) return NULL;
-        PyList_SET_ITEM(parts, lane, part);
-        ends[lane] = (Result *)PyBytes_AS_STRING(part);
-    }
-    for (size_t at = 0; parts && at < count; at++) *ends[places[at]]++ = AT(rows, Result, at);
-    return Py_XNewRef(parts);
-}
-
-static PyObject *rounds_of(PyObject *module, PyObject *args) {
-    BORROWED(rows);
-    if (!PyArg_ParseTuple(args, "y*", &rows)) return NULL;
-    size_t count = COUNT(rows, Result);
-    OWNED places = PyDict_New();
-    OWNED column = PyBytes_FromStringAndSize(NULL, count * sizeof(Py_ssize_t));
-    if (!places || !column) return NULL;
-    uint64_t keys[1 << MEMO_BITS];
-    int32_t known[1 << MEMO_BITS];
-    memset(known, -1, sizeof known);
-    for (size_t at = 0; at < count; at++) {
-        uint64_t origin = AT(rows, Result, at).origin;
-        size_t slot = slot_of(origin);
-        if (known[slot] < 0 || keys[slot] != origin) {
-            OWNED key = PyLong_FromUnsignedLongLong(origin);
-            OWNED next = PyLong_FromSsize_t(PyDict_GET_SIZE(places));
-            PyObject *place = key && next ? PyDict_SetDefault(places, key, next) : NULL;
-            if (!place) return NULL;
-            keys[slot] = origin, known[slot] = PyLong_AsSsize_t(place);
-        }
-        ((Py_ssize_t *)PyBytes_AS_STRING(column))[at] = known[slot];
-    }
-    return Py_BuildValue("NO", PyDict_Keys(places), column);
-}
-
 static PyMethodDef functions[] = {
     {"parse", parse, METH_VARARGS, NULL},
     {"route", route, METH_VARARGS, NULL},
-    {"sort_into_lanes", sort_into_lanes, METH_VARARGS, NULL},
-    {"rounds_of", rounds_of, METH_VARARGS, NULL},
     {NULL},
 };
 

@@ -1,6 +1,6 @@
 """Turns workers' frames into rows for shards. The columns are indexed by connection."""
 
-from collections.abc import Callable, Set
+from collections.abc import Callable
 
 from tallyhouse.wire.columns import Column
 
@@ -36,11 +36,3 @@ def route(
     A group starts with its tickets' shard, attempt and tag, as one number that is 0 for forged tickets. Then
     comes HELD, RELEASED, RETRYING or 0 for results.
     """
-
-def sort_into_lanes(rows: Column, open_rounds: Set[int], distant: Set[int], lanes: int, /) -> list[bytes]:
-    """RESULT rows in parts, each in order: those that cannot wait, the lanes of `distant` rounds, and the
-    lanes of rounds that are not open. A job has the same lane in both. A row with a blob cannot wait.
-    """
-
-def rounds_of(rows: Column, /) -> tuple[list[int], bytes]:
-    """The keys of RESULT rows, each once and in the order met, and each row's place among them in 64 bits."""

@@ -36,26 +36,31 @@ static PyObject *post(PyObject *module, PyObject *args) {
     REQUIRE(COUNT(workers, uint64_t) == connections && COUNT(boxes, Box) == connections);
     REQUIRE(COUNT(watched, int32_t) == connections && COUNT(unanswered, int32_t) == connections);
     REQUIRE(COUNT(outcomes, uint32_t) == COUNT(results, Result) && COUNT(routes, Route) == connections);
-    BUFFER(table); BUFFER(data); BUFFER(good); BUFFER(routed);
+    BUFFER(table); BUFFER(data); BUFFER(relayed);
+    OWNED good = PySet_New(NULL);
+    if (!good) return NULL;
+    Routed *first = (Routed *)reserve(&relayed, COUNT(results, Result) * sizeof(Routed)), *routed = first;
     for (size_t at = 0; at < COUNT(results, Result); at++) {
         Result result = AT(results, Result, at);
         uint32_t outcome = AT(outcomes, uint32_t, at);
         Py_ssize_t connection = result.connection;
         REQUIRE(result.connection < connections);
         if (AT(workers, uint64_t, connection) != result.worker) continue;
-        if (AT(watched, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED)
-            append(&good, &at, sizeof at);
+        if (AT(watched, int32_t, connection) && (outcome < FIRST_CODE || outcome > LAST_FAILURE) && outcome != CANCELLED) {
+            OWNED pair = Py_BuildValue("nI", connection, (unsigned)(result.origin >> 32));
+            if (!pair || PySet_Add(good, pair)) return NULL;
+        }
         if (outcome >= WAIT) continue;
         AT(unanswered, int32_t, connection) -= outcome != CANCELLED;
         Outcome row = {result.origin >> 32, result.origin, result.seat, outcome};
         Route route = AT(routes, Route, connection);
         REQUIRE(route.link < PyList_GET_SIZE(answers));
-        if (route.link) append(&routed, &(Routed){route.link, {route.number, row}}, sizeof(Routed));
+        if (route.link) *routed++ = (Routed){route.link, {route.number, row}};
         else
             put_in_box(&table, &data, connection, &AT(boxes, Box, connection), &AT(filled, uint8_t, connection), row);
     }
-    if (routed.size && file_answers(answers, (Routed *)routed.data, routed.size / sizeof(Routed))) return NULL;
-    return Py_BuildValue("y#y#y#", BYTES(table), BYTES(data), BYTES(good));
+    if (routed > first && file_answers(answers, first, routed - first)) return NULL;
+    return Py_BuildValue("y#y#O", BYTES(table), BYTES(data), good);
 }
 
 static PyObject *collect(PyObject *module, PyObject *args) {

@@ -17,11 +17,12 @@ def post(
     routes: Column,
     answers: list[bytearray],
     /,
-) -> tuple[bytes, bytes, bytes]:
+) -> tuple[bytes, bytes, set[tuple[int, int]]]:
     """Puts final outcomes in the boxes of the workers that are still here, and counts `unanswered` down.
 
     A relayed worker's go in its link's `answers` instead, as ANSWER rows.
-    Returns frames for the boxes that were full, then the rows of watched workers' results that did not fail.
+    Returns frames for the boxes that were full, then the connection and job of each result of a watched
+    worker that did not fail.
     """
 
 def collect(connections: Column, boxes: Column, filled: Column, /) -> tuple[bytes, bytes]:

@@ -10,8 +10,8 @@ from collections.abc import Container, Iterator, Mapping
 
 import numpy as np
 
+from tallyhouse.gateway.batches import Batch, split_results, take_results
 from tallyhouse.values import BLOB
-from tallyhouse.wire.batches import Batch, split_results, take_results
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import job_of
 

@@ -7,6 +7,7 @@ that this gateway's own relays left it. So past a step's budget, crowds take the
 - Any other relay's crowd waits alone, and the results of that relay's other workers go on.
 """
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -16,6 +17,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
 from tallyhouse.gateway.backlog import blob_bytes, sizes_of
+from tallyhouse.gateway.batches import Batch, of_present_workers, split_results
 from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.notes import refuse_notes
 from tallyhouse.gateway.outbox import Outbox
@@ -28,7 +30,6 @@ from tallyhouse.gateway.session import ShardSession
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
-from tallyhouse.wire.batches import Batch, split_results
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import joined
 from tallyhouse.wire.mesh import RESULT, SHARD_BITS
@@ -59,7 +60,7 @@ class Intake:
         greet: Callable[[list[Greeting], float], None],
     ) -> None:
         self.room = Room()  # the owner reviews it from time to time
-        self.answers: list[bytes] = []  # RESULT rows; the owner takes them
+        self.answers: list[Column] = []  # RESULT rows; the owner takes them
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[Greeting] = []  # of strangers; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
@@ -109,17 +110,17 @@ class Intake:
     def place_strays(self, shard: int, now: float) -> None:
         """The shard's leader has just been heard, so an epoch that is still unknown is no newer than its."""
         for address, note, batch in self._strays.pop(shard, ()):
-            self._sift(address, note, self._present(batch), now)
+            self._sift(address, note, of_present_workers(batch, self._roster.table), now)
 
     def tidy_strays(self) -> int:
         """Forget those whose workers have gone. Returns the bytes of the rest."""
         for strays in self._strays.values():
-            present = ((address, note, self._present(batch)) for address, note, batch in strays)
+            present = (
+                (address, note, of_present_workers(batch, self._roster.table))
+                for address, note, batch in strays
+            )
             strays[:] = [stray for stray in present if len(stray[2][0])]
         return sum(blob_bytes(batch) for strays in self._strays.values() for *_, batch in strays)
-
-    def _present(self, batch: Batch) -> Batch:
-        return split_results(batch, self._roster.worker.take(batch[0]["connection"]) == batch[0]["worker"])[0]
 
     def _take(self, reads: Spans, between_frames: Column, most_bytes: int, now: float) -> Spans:
         """Returns the bytes that are left."""
@@ -266,7 +267,9 @@ class Intake:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:
             self._session(shard).results.add((rows, blobs))
-            self.answers.append(rows.tobytes())
+            self.answers.append(rows)
+            if inventories.oldest == math.inf:
+                return
             # Blobs may wait for a grant, and a relay sends no HELD for a task that has its result.
             brought = inventories.brought(rows)
             if len(brought) and not blobs:

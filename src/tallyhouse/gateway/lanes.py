@@ -11,10 +11,10 @@ from collections.abc import Callable, Set
 
 import numpy as np
 
-from tallyhouse.gateway import _intake
-from tallyhouse.wire.batches import Batch
+from tallyhouse.gateway import _results
+from tallyhouse.gateway.batches import Batch, as_batch
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import RESULT, TICK_S
+from tallyhouse.wire.mesh import TICK_S
 
 LANES = 5
 WAIT_S = LANES * TICK_S
@@ -32,11 +32,11 @@ class Lanes:
 
     def sort(self, batch: Batch, open_rounds: Set[int], distant: Set[int]) -> Batch:
         """Returns the results that cannot wait. `distant` are open rounds that will not close meanwhile."""
-        urgent, *parts = _intake.sort_into_lanes(batch[0], open_rounds, distant, LANES)
-        for lane, part in zip((*self._early, *self._late), parts, strict=True):
+        urgent, *parts = _results.sort_into_lanes(*batch, open_rounds, distant, LANES)
+        for lane, (part, _) in zip((*self._early, *self._late), parts, strict=True):
             if part:
                 lane.append(part)
-        return np.frombuffer(urgent, RESULT), batch[1]
+        return as_batch(*urgent)
 
     def take_next(self) -> tuple[list[Batch], list[Batch]]:
         """The fresh work and the late work of the lane whose turn it is."""
@@ -46,11 +46,11 @@ class Lanes:
 
 def of_rounds(rows: Column, is_wanted: Callable[[int], bool]) -> Column:
     """Which of these RESULT rows are of wanted rounds. Each key is asked about once."""
-    keys, places = _intake.rounds_of(rows)
+    keys, places = _results.rounds_of(rows)
     return np.fromiter(map(is_wanted, keys), bool, len(keys)).take(np.frombuffer(places, np.intp))
 
 
 def _empty(lane: list[bytes]) -> list[Batch]:
-    rows = np.frombuffer(b"".join(lane), RESULT)
+    rows = b"".join(lane)
     lane.clear()
-    return [(rows, [])] if len(rows) else []
+    return [as_batch(rows, [])] if rows else []

@@ -77,8 +77,7 @@ class Outbox:
         if table:
             self.writes.append(Spans(table, data))
         if good:
-            rows = rows[np.frombuffer(good, np.intp)]
-            benching.note_good_results(rows["connection"], rows["key"] >> 32)
+            benching.note_good_results(good)
 
     def cancel(self, connections: Column, key: int, seats: Column) -> None:
         rows = np.empty(len(connections), RESULT)
@@ -98,7 +97,8 @@ class Outbox:
 
     def flush(self, rhythm: Rhythm, now: float) -> None:
         """Write to whoever is due a frame, and to all with outcomes if they are few."""
-        self._flush_direct(now)
+        if len(self._roster.hellos) > self._relays.carried:
+            self._flush_direct(now)
         self.writes = self._relays.divert(self.writes)
         if self._relays.hellos:
             self.writes.append(self._relays.flush(rhythm, now))

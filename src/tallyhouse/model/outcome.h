@@ -21,3 +21,4 @@
 #define CANCELLED (FIRST_CODE + 65)
 #define WAIT (FIRST_CODE + 128)
 #define AGAIN (FIRST_CODE + 129)
+#define RETIRED (FIRST_CODE + 130)

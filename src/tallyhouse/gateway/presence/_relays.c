@@ -144,6 +144,17 @@ static PyObject *parse(PyObject *module, PyObject *args) {
                          PyBool_FromLong(intake.has_news));
 }
 
+static PyObject *earliest_promise(PyObject *module, PyObject *args) {
+    BORROWED(links);
+    Py_ssize_t top;
+    if (!PyArg_ParseTuple(args, "y*n", &links, &top)) return NULL;
+    REQUIRE((size_t)top <= COUNT(links, Link));
+    double earliest = INFINITY;
+    for (const Link *link = links.buf, *stop = link + top; link < stop; link++)
+        if (link->connection && link->promised < earliest) earliest = link->promised;
+    return PyFloat_FromDouble(earliest);
+}
+
 /* Room for a frame's payload at the end of a link's outbox, or NULL with an exception. */
 static char *add_frame(PyObject *outboxes, size_t link, size_t size, uint16_t kind, uint16_t count) {
     char *to = extend(outboxes, link, sizeof(Header) + size);
@@ -334,6 +345,7 @@ static PyObject *flush(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"parse", parse, METH_VARARGS, NULL},
+    {"earliest_promise", earliest_promise, METH_VARARGS, NULL},
     {"divert", divert, METH_VARARGS, NULL},
     {"offer", offer, METH_VARARGS, NULL},
     {"flush", flush, METH_VARARGS, NULL},

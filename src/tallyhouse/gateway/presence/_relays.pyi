@@ -30,6 +30,9 @@ def parse(
     whether any worker's flags changed. A STATE or ROWS after some other frame is left, to keep their order.
     """
 
+def earliest_promise(links: Column, top: int, /) -> float:
+    """When the first STATE is due, on the links that are in use."""
+
 def divert(table: bytes, data: bytes, routes: Column, outboxes: list[bytearray], /) -> bytes:
     """Moves frames for relayed workers, one a span, to their links' outboxes. Returns the other spans."""
 

@@ -62,14 +62,12 @@ class Inventories:
     def unanswered_since(self, after: float) -> float:
         """When the first came of the returners that were welcomed after that time, and have yet to answer."""
         roster, top = self._roster, slice(self._roster.top)
-        is_unanswered = (roster.worker[top] != 0) & roster.has_returned[top] & ~roster.ready[top]
-        is_unanswered &= self._stirred[top] > after
-        return float(self._came[top].min(where=is_unanswered, initial=math.inf))
+        unready = true_at(roster.has_returned[top] > roster.ready[top])
+        unanswered = unready[(roster.worker[unready] != 0) & (self._stirred[unready] > after)]
+        return float(self._came[unanswered].min(initial=math.inf))
 
     def brought(self, results: Column) -> Column:
         """Those of these RESULT rows that are part of an inventory."""
-        if self.oldest == math.inf:
-            return results[:0]
         brought: Column = results[self._is_awaited.take(results["connection"])]
         return brought
 

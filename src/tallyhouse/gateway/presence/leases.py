@@ -22,10 +22,11 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.leavers import Leavers
 from tallyhouse.gateway.presence.roster import Kind, Roster
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
-from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.columns import Column
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0
@@ -44,10 +45,9 @@ class Cause(IntEnum):
 GRACED = Cause.OWN, Cause.EXCUSED
 
 
-class Closing(Struct, gc=False):
+class Closing(Struct, frozen=True, gc=False):
     cause: Cause
     since: float
-    acknowledged: int  # see `Roster.acknowledged`
     is_own: bool = False  # the worker's end closed it, even if its silence came first
     is_draining: bool = False
 
@@ -74,15 +74,12 @@ class Changes(NamedTuple):
 
 class Leases:
     def __init__(self, roster: Roster) -> None:
-        size = len(roster.worker)
-        assert size <= 1 << CONNECTION_BITS
-        self.of_connection = np.zeros(size, "i8")
-        self.missed_since = np.full(
-            size, math.inf
-        )  # by connection; finite where the roster's `unsure` is set
-        self.is_behind = np.zeros(size, bool)  # the same workers, and those that have been missed for longer
-        self.reached_at = np.zeros(size)  # of those that are not able: when each went out of reach
-        self.closings: dict[int, Closing] = {}  # by lease
+        column = roster.table.column
+        self.of_connection = column("lease")
+        self.missed_since = column("missed_since", math.inf)  # finite where the roster's `unsure` is set
+        self.is_behind = column("is_behind")  # the same workers, and those that have been missed for longer
+        self.reached_at = column("reached_at")  # of those that are not able: when each went out of reach
+        self.closings: dict[int, tuple[float, Closing]] = {}  # by lease, with the last task that it had
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.leavers = Leavers()
         self.excused_since = -math.inf  # the latest start of a grace
@@ -91,7 +88,7 @@ class Leases:
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
         self._roster = roster
         self._serial = 0
-        self._came_back = np.zeros(size)  # when each last did; infinite while it is silent
+        self._came_back = column("came_back")  # when each last did; infinite while it is silent
         self._just_closed: list[tuple[int, Kind, Mover]] = []  # a lease, and the rest of its _Absentee
         self._forget_at: deque[tuple[float, int]] = deque()  # each closing
         self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
@@ -99,8 +96,10 @@ class Leases:
         self._bench_reviews = 0  # that the last review took account of
         self._reviewed = -math.inf
         # As of the last review, by connection.
-        self._able = np.zeros(size, bool)
-        self.live = np.full(size, -1)  # its lease, if that is live
+        self._able, self._was_live = column("was_able"), column("was_live")
+        self.live = column("live_lease", -1)  # its lease, if that is live
+        self._is_stirred = column("is_stirred")  # it has changed since in some way that those do not show
+        self._has_lag = False
 
     @property
     def needs_review(self) -> bool:
@@ -109,7 +108,7 @@ class Leases:
     @property
     def is_outdated(self) -> bool:
         """Whether a worker has begun to leave since the last review."""
-        return bool((self.able & self._roster.leaving[: self._roster.top]).any())
+        return _scans.has_new_leavers(self._roster.table, self._roster.top)
 
     def grant(self, connections: Column) -> None:
         self._serial += 1
@@ -129,11 +128,11 @@ class Leases:
             Closing,
             [causes[silent] for silent in is_silent.tolist()],
             np.minimum(since, self.missed_since[connections]).tolist(),
-            roster.acknowledged(connections).tolist(),
             repeat(cause is Cause.OWN),
             (roster.leaving[connections] & ~roster.moving[connections]).tolist(),
         )
-        self.closings.update(zip(leases, closings, strict=True))
+        had = repeat(math.inf) if cause is Cause.DEATH else roster.acknowledged(connections).tolist()
+        self.closings.update(zip(leases, zip(had, closings, strict=False), strict=True))
         # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
         earliest = np.where(roster.ready[connections], heard - roster.heard_within[connections], -math.inf)
         workers, kinds = (
@@ -143,16 +142,17 @@ class Leases:
         movers = map(Mover, workers, earliest.tolist(), (heard + RECONNECT_S).tolist())
         self._just_closed += zip(leases, kinds, movers, strict=True)
         self.of_connection[connections], self.missed_since[connections] = NO_LEASE, math.inf
-        self.is_behind[connections] = False
+        self.is_behind[connections], self._is_stirred[connections] = False, self._was_live[connections]
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
-        top = slice(self._roster.top)
+        if lost_since is None and not self._has_lag:
+            return
+        top, self._has_lag = slice(self._roster.top), lost_since is not None
         unsure, missed_since = self._roster.unsure[top], self.missed_since[top]
         self.is_behind[top] = lost_since is not None and np.isfinite(lost_since)
         if lost_since is None:
-            if unsure.any():
-                unsure[:], missed_since[:] = False, math.inf
+            unsure[:], missed_since[:] = False, math.inf
             return
         unsure[:] = (lost_since > now - KEPT_S) & np.isfinite(lost_since)
         is_later = unsure & (lost_since > missed_since)
@@ -163,31 +163,25 @@ class Leases:
 
     def review(self, now: float) -> Changes | None:
         """Bring standings up to date with the roster."""
-        roster, top = self._roster, slice(self._roster.top)
-        live = np.where(roster.live[top] & ~roster.unsure[top], self.of_connection[top], -1)
-        able = roster.able()
-        changed = true_at((live != self.live[top]) | (able != self._able[top]))
+        roster = self._roster
         roster.review_benching(now)
         if self._bench_reviews != roster.benching.reviews:
-            changed = np.union1d(changed, roster.benching.changed_since(self._bench_reviews))
+            self._is_stirred[roster.benching.changed_since(self._bench_reviews)] = True
             self._bench_reviews = roster.benching.reviews
         self._reviewed = now
         stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
-        self.silent_since = max(self.silent_since, stalled_until)
+        were_live, are_live, draining, silent_since, revived_at = _scans.review(
+            roster.table, roster.top, stalled_until, now
+        )
+        self.silent_since = max(self.silent_since, stalled_until, silent_since)
+        self.revived_at = max(self.revived_at, revived_at)
         self._forget_closings(now)
         closed = self._date_closings(now)
         missed_anew, self._missed_anew = self._missed_anew, set()
-        if not (len(changed) or closed or missed_anew):
+        if not (were_live or are_live or closed or missed_anew):
             return None
-        were_live, are_live = set(self.live[changed].tolist()) - {-1}, set(live[changed].tolist()) - {-1}
-        silenced = changed[(live[changed] < 0) & roster.ready[changed] & ~roster.unsure[changed]]
-        self.reached_at[changed] = np.maximum(roster.detector.heard[changed], stalled_until)
-        self.silent_since = float(roster.detector.heard[silenced].max(initial=self.silent_since))
-        self._note_relapses(changed[live[changed] >= 0], silenced, now)
-        self.live[top], self._able[top] = live, able
-        in_grace = {lease for lease in closed if self.closings[lease].cause in GRACED}
-        draining = changed[roster.leaving[changed] & ~roster.moving[changed]]
-        lost = (were_live - are_live | closed | set(live[draining].tolist()) - {-1}) - in_grace
+        in_grace = {lease for lease in closed if self.closings[lease][1].cause in GRACED}
+        lost = (were_live - are_live | closed | draining) - in_grace
         regained = are_live - were_live | missed_anew
         return Changes(regained, lost, were_live | are_live | regained | closed)
 
@@ -210,21 +204,17 @@ class Leases:
     def has_any_in_transit(self, now: float) -> bool:
         return any(mover.due >= now for mover in self.movers(now))
 
-    def _note_relapses(self, live: Column, silenced: Column, now: float) -> None:
-        came_back = self._came_back[silenced]
-        self.revived_at = float(came_back.max(where=came_back < math.inf, initial=self.revived_at))
-        self._came_back[silenced], self._came_back[live] = math.inf, np.minimum(self._came_back[live], now)
-
     def _cause(self, lease: int, now: float) -> Cause:
-        cause = self.closings[lease].cause
+        cause = self.closings[lease][1].cause
         return Cause.EXCUSED if cause is Cause.OWN and now < self.excuse_until else cause
 
     def _date_closings(self, now: float) -> set[int]:
         """Returns the leases that have closed since the last review."""
         closed, self._just_closed = self._just_closed, []
         for lease, kind, mover in closed:
-            closing = self.closings[lease]
-            closing.since, closing.cause = min(closing.since, now), self._cause(lease, now)
+            had, first = self.closings[lease]
+            closing = Closing(self._cause(lease, now), min(first.since, now), first.is_own, first.is_draining)
+            self.closings[lease] = had, closing
             if closing.cause is Cause.EXCUSED:
                 self.excused_since = max(self.excused_since, closing.since)
             is_long_silent = closing.cause is Cause.SILENCE and mover.due < now - KEPT_S
@@ -234,7 +224,7 @@ class Leases:
                 self.absent[closing.cause][kind] += 1
             self._forget_at.append((now + KEPT_S, lease))
         for lease, kind, mover in closed if self.leavers.are_wanted else ():
-            self._note_leaver(self.closings[lease], kind, mover, now)
+            self._note_leaver(self.closings[lease][1], kind, mover, now)
         return {lease for lease, *_ in closed}
 
     def _note_leaver(self, closing: Closing, kind: Kind, mover: Mover, now: float) -> None:

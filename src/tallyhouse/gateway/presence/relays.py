@@ -16,7 +16,7 @@ import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError
-from tallyhouse.gateway.presence import _relays
+from tallyhouse.gateway.presence import _relays, _scans
 from tallyhouse.gateway.presence.packets import Budget, Senders
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
@@ -96,6 +96,7 @@ class Relays:
         self.due_at = math.inf  # when a link must next be written to
         self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
+        self.carried = 0  # workers, on all links
         self.budget = Budget()
         self.strays = _NOBODY  # direct workers that should get only the seats that no other can take
         self._planned = -math.inf
@@ -109,8 +110,8 @@ class Relays:
         self.answers = [bytearray()]
         self._link_at = np.zeros(numbers.limit, "u2")  # the link that a socket carries
         self.routes = np.zeros(numbers.limit, ROUTE)
-        self._flags = np.zeros(numbers.limit, "u1")  # from each relayed worker's last WORKER_STATE
-        self.is_relayed = np.zeros(numbers.limit, bool)
+        self._flags = roster.table.column("flags")  # from each relayed worker's last WORKER_STATE
+        self.is_relayed = roster.table.column("is_relayed")
         self._lateness_s = self._flushed = 0.0
         self._gone: list[int] = []  # relayed connections whose numbers are to be given back
         self._gone_links: list[int] = []
@@ -175,6 +176,7 @@ class Relays:
         self._members[link, routes["number"]], self.routes[places] = places, routes
         self.is_relayed[places], self._flags[places] = True, 0
         tops[link] = max(tops[link], max(numbers) + 1)
+        self.carried += len(members)
         return members
 
     def detach(self, connections: Column) -> None:
@@ -182,6 +184,7 @@ class Relays:
         members = connections[self.is_relayed[connections]]
         self._members[self.routes["link"][members], self.routes["number"][members]] = self._flags[members] = 0
         self._gone += members.tolist()
+        self.carried -= len(members)
 
     def tell(self, connection: int, data: bytes) -> None:
         """Frames for the relay itself."""
@@ -209,18 +212,14 @@ class Relays:
         Returns, up to the roster's `top`, since when each worker's link has been missed. That is infinite
         unless the link lags and the worker was live when it last reported. None if no link lags.
         """
-        roster, top = self._roster, slice(self._roster.top)
-        relayed, flags = self.is_relayed[top], self._flags[top]
-        was_live = flags & wire.LIVE != 0
-        vouched_for = was_live & (roster.detector.heard[top] >= now - CAP_S)
-        np.copyto(roster.live[top], vouched_for, where=relayed)
-        np.copyto(roster.ready[top], flags & wire.READY != 0, where=relayed)
-        links = self._links[: self._link_numbers.top]
-        is_lagging = _is_lagging(links, now)
+        _scans.judge_relayed(self._roster.table, self._roster.top, now - CAP_S)
+        if _relays.earliest_promise(self._links, self._link_numbers.top) + LAG_S >= now:
+            self.congested_since = math.inf
+            return None
+        links, top = self._links[: self._link_numbers.top], slice(self._roster.top)
+        is_lagging, was_live = _is_lagging(links, now), self._flags[top] & wire.LIVE != 0
         is_congested = np.count_nonzero(is_lagging) > 1 and _are_congested(self.carriers(was_live), now)
         self.congested_since = min(self.congested_since, now) if is_congested else math.inf
-        if not is_lagging.any():
-            return None
         lost_since = np.where(is_lagging, _lost_since(links), math.inf)
         return np.where(was_live, lost_since.take(self.routes["link"][top]), math.inf)
 
@@ -248,9 +247,9 @@ class Relays:
 
     def carriers(self, workers: Column) -> Column:
         """The links of those in a mask that are relayed. A standby has none, so no relay comes twice."""
-        top = slice(len(workers))
-        links = self.routes["link"][top][workers & self.is_relayed[top]]
-        carriers: Column = self._links[true_at(np.bincount(links) > 0)]
+        is_carrier = np.zeros(self._link_numbers.top, bool)
+        _scans.links_of(self.routes, workers, is_carrier)
+        carriers: Column = self._links.take(true_at(is_carrier))
         return carriers
 
     def describe(self, census: LiveWorkers, now: float) -> None:
@@ -272,7 +271,7 @@ class Relays:
     def backlogged(self, connections: Sequence[int]) -> list[int]:
         """Those with a backlog: these, the workers on any that are links, and those that relays name."""
         links = [connection for connection in connections if connection in self.hellos]
-        named = true_at(self._flags[: self._roster.top] & wire.BACKLOGGED).tolist() if self.hellos else []
+        named = _scans.flagged(self._roster.table, self._roster.top, wire.BACKLOGGED) if self.hellos else []
         return [*connections, *named, *(member for link in links for member in self.members(link).tolist())]
 
     def offer(self, given: Column, offers: list[tuple[int, int, bytes, int]]) -> Column:

@@ -3,15 +3,18 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import compress, groupby, islice
+from itertools import groupby, islice
 from typing import NamedTuple
 
 import numpy as np
 
 from tallyhouse.config.tokens import team_of
+from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.hellos import kind_of
+from tallyhouse.gateway.seating import _holds
 from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.gateway.seating.claims import Claims
+from tallyhouse.gateway.table import Table
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import sees_worker
@@ -48,36 +51,44 @@ class Roster:
         self.versions: dict[tuple[str, str], Counter[str | None]] = defaultdict(
             Counter
         )  # by team and handler
+        self.table = Table(size)
+        column = self.table.column
         self.detector = Detector(size)
-        self.worker = np.zeros(size, "u8")  # 0 for a number that is not in use
-        self.heard_within = np.zeros(size)  # how much older its last frame may be than the detector has it
-        self.ready = np.zeros(size, bool)  # it has answered the welcome
-        self.live = np.zeros(size, bool)
-        self.unsure = np.zeros(size, bool)  # it cannot be judged, since its relay is behind
-        self.leaving = np.zeros(size, bool)  # draining, or told to move
-        self.moving = np.zeros(size, bool)  # told to move, or returning to its relay
+        self.detector.heard = column("heard")
+        self.worker = column("worker")  # 0 for a number that is not in use
+        self.heard_within = column(
+            "heard_within"
+        )  # how much older its last frame may be than the detector has it
+        self.ready = column("ready")  # it has answered the welcome
+        self.live = column("live")
+        self.unsure = column("unsure")  # it cannot be judged, since its relay is behind
+        self.leaving = column("leaving")  # draining, or told to move
+        self.moving = column("moving")  # told to move, or returning to its relay
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
         self.returned_at = np.full(size, -math.inf)  # when such a worker joined,
         self.last_return = -math.inf  # and the latest did
         self.extras = np.zeros(size, np.uint8)  # how many of an offer's optional items it asked for
-        self.zone = np.zeros(size, "u2")
-        self.capacity = np.zeros(size, "u2")
-        self.given = np.zeros(size, "i8")  # tasks, counting those that it brought
+        self.zone = column("zone")
+        self.capacity = column("capacity")
+        self.given = column("given")  # tasks, counting those that it brought
         self.brought = np.zeros(size, "i8")  # those alone
-        self.done = np.zeros(size, "u2")  # modulo 65,536
-        self.received = np.zeros(size, "u2")  # of `given`, as the worker last said; likewise
-        self.busy_until = np.zeros(size)  # the last deadline among its tasks since it was last idle
-        self.straggling_until = np.zeros(size)  # likewise, among those that outlasted their rounds
-        self.held_for = np.zeros(size, "i8")  # the last place in `Supply.held` that counts it, plus one
+        self.done = column("done")  # modulo 65,536
+        self.received = column("received")  # of `given`, as the worker last said; likewise
+        self.busy_until = column("busy_until")  # the last deadline among its tasks since it was last idle
+        self.straggling_until = column(
+            "straggling_until"
+        )  # likewise, among those that outlasted their rounds
+        self.held_for = column("held_for")  # the last place in `Supply.held` that counts it, plus one
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.benching = Benching(size)
         self.claims = Claims()
         self._place = np.zeros(size)
         self._zone_places = [0.0]
-        self._ring: Column | None = None
+        self._ring = np.zeros(0, "u2")  # connections, in order of place,
+        self._ring_places: Column | None = None  # and their places, unless some have changed
         self._matches: dict[Need, Column] = {}
         self._cursors: dict[Need, float] = {}
-        self._pool = np.zeros(size, "i8")  # workers of one kind share a number
+        self._pool = column("pool")  # workers of one kind share a number
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
 
@@ -97,7 +108,7 @@ class Roster:
         slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
         all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
         has_returned = np.array([hello.identity != b"" for hello in hellos])
-        self.top, self._ring = max(self.top, max(arrivals) + 1), None
+        self.top, self._ring_places = max(self.top, max(arrivals) + 1), None
         self.capacity[connections], self.extras[connections] = slots, all_extras
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
@@ -176,82 +187,52 @@ class Roster:
 
     def next_in_ring(self, need: Need, available: Column) -> Column:
         """The available workers that meet the need, starting with the one whose turn it is."""
-        if self._ring is None:
-            self._ring = np.argsort(self._place[: self.top])
-            self._ring_places = self._place[self._ring]
-        at = np.searchsorted(self._ring_places, self._cursors.get(need, 0.0), "right")
-        ring = np.concatenate((self._ring[at:], self._ring[:at]))
-        turns: Column = ring[(available & self.matches(need))[ring]]
-        return turns
+        if self._ring_places is None:  # this kind of sort is quick when few are out of place
+            ring = np.concatenate((self._ring, np.arange(len(self._ring), self.top, dtype="u2")))
+            places = self._place.take(ring)
+            order = places.argsort(kind="stable")
+            self._ring, self._ring_places = ring.take(order), places.take(order)
+        first = self._ring_places.searchsorted(self._cursors.get(need, 0.0), "right")
+        turns, count = _holds.find_turns(self._ring, int(first), available, self.matches(need))
+        return np.frombuffer(turns, "i8", count)
 
     def pass_turn(self, need: Need, last: int) -> None:
         self._cursors[need] = float(self._place[last])
 
-    def give(
+    def note_tasks(
         self, connections: Column, need: Need, keys: list[int], due: float, is_late: bool, now: float
     ) -> None:
-        """Count a task of each round for each of these workers. `is_late` if they have too little time."""
-        are_busy = self.busy_slots(connections) != 0
+        """Each of these workers is to have a task of each round. `is_late` if they have too little time."""
+        if not self.benching.has_card(need):
+            return
         self.benching.note_probes(need, connections, now)
         if not is_late:
-            have_others = are_busy if len(keys) == 1 else np.ones_like(are_busy)
+            have_others = (self.busy_slots(connections) != 0) | (len(keys) > 1)
             self.benching.note_further_tasks(need, keys[-1], connections, have_others, self.done, due, now)
-        self.count_tasks(connections, len(keys), due)
-
-    def count_tasks(self, connections: Column, tasks: int | Column, due: float | Column) -> None:
-        """That alone, which is enough for workers that have missed no deadline and are on no bench."""
-        are_busy = self.busy_slots(connections) != 0
-        self.given[connections] += tasks
-        self.busy_until[connections] = np.maximum(self.busy_until[connections] * are_busy, due)
-        self.straggling_until[connections] *= are_busy
-        self.held_for[connections] = 0
-
-    def note_stragglers(self, connections: Column, due: float) -> None:
-        """Their tasks have outlasted a round with this deadline."""
-        if due < math.inf:
-            self.straggling_until[connections] = np.maximum(self.straggling_until[connections], due)
 
     def describe(self, census: LiveWorkers, listed: Column) -> None:
         """Fill in its zones and its bench, and the pools of the workers in a mask."""
-        top = slice(self.top)
-        live, suspect = self.live[top], self.ready[top] & ~self.live[top]
-        counts = np.bincount(self._pool_places(self.worker[top] != 0)).tolist()
-        self._pools = dict(compress(self._pools.items(), counts))
+        names = dict.fromkeys(kind.team for kind in self._pools)
+        places = {team: place for place, team in enumerate(names)}
+        pools = np.array([(pool, places[kind.team], 0, 0, 0, 0) for kind, pool in self._pools.items()], "i8")
+        by_zone = np.zeros((len(places), 2, 256), "i8")
+        _scans.count_pools(self.table, listed, self.unbenched(self.able(), None), pools, by_zone)
         teams: dict[str, TeamCensus] = defaultdict(TeamCensus)
-        numbers, sizes = defaultdict(list), self._pool_sizes(listed)
-        for kind, number in self._pools.items():
-            numbers[kind.team].append(number)
-            if size := sizes.get(number):
-                teams[kind.team].pools.append((list(kind.handlers), list(kind.tags), size[0]))
-                teams[kind.team].slots.append(size[1:])
-        for team, pools in numbers.items():
-            members = np.isin(self._pool[top], pools) if len(numbers) > 1 else True
-            teams[team].zones = self._count_by_zone(live & members, suspect & members)
+        for kind, (*_, workers, size, slots, free) in zip([*self._pools], pools.tolist(), strict=True):
+            if not workers:
+                del self._pools[kind]
+                continue
+            theirs = teams[kind.team]
+            if size:
+                theirs.pools.append((list(kind.handlers), list(kind.tags), size))
+                theirs.slots.append((slots, free))
+        for team, theirs in teams.items():
+            counts = zip(self.zones, *by_zone[places[team], :, : len(self.zones)].tolist(), strict=True)
+            theirs.zones = {name: (up, down) for name, up, down in counts if up or down}
         for (team, number), cause in self.benching.causes.items():
-            if live[number] and len(teams[team].benched) < BENCHED:
+            if self.live[number] and len(teams[team].benched) < BENCHED:
                 teams[team].benched.append((self.hellos[number].name, cause))
         census.teams = teams
-
-    def _count_by_zone(self, live: Column, suspect: Column) -> dict[str, tuple[int, int]]:
-        zone = self.zone[: self.top]
-        counts = (np.bincount(zone[which], minlength=len(self.zones)).tolist() for which in (live, suspect))
-        return {name: (up, down) for name, up, down in zip(self.zones, *counts, strict=True) if up or down}
-
-    def _pool_sizes(self, listed: Column) -> dict[int, tuple[int, int, int]]:
-        """Each pool's listed workers, their slots, and the free slots of those that are taking work."""
-        top = slice(self.top)
-        slots = self.capacity[top].view("i2")
-        free = np.clip(slots - self.busy_slots(top), 0, slots) * self.unbenched(self.able(), None)
-        places = self._pool_places(listed)
-        sums = (
-            np.bincount(places, column).astype(int).tolist() for column in (None, slots[listed], free[listed])
-        )
-        sizes = zip(self._pools.values(), *sums, strict=False)
-        return {pool: (workers, slots, free) for pool, workers, slots, free in sizes if workers}
-
-    def _pool_places(self, workers: Column) -> Column:
-        """For each worker in a mask, its pool's place in `_pools`, whose numbers rise."""
-        return np.searchsorted(np.fromiter(self._pools.values(), "i8"), self._pool[: self.top][workers])
 
     def _place_in_zones(self, connections: Iterable[int]) -> None:
         """Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each."""

@@ -1,213 +1,374 @@
-/* The passes over a round's holds. _holds.pyi describes the functions, and hold_rules.py defines them. */
+/* The passes that make a round's holds, and read them. _holds.pyi describes the functions. */
 
-#include "../../native.h"
-#include <stdbool.h>
+#include "../table.h"
 
-#define CONNECTION_BITS 16
+#include <math.h>
+
 #define MOST_SEATS (1 << 16)
 #define MOST_GROUPS 256
+#define HOLD_COLUMNS 5
 
-static size_t connection_of(int64_t lease) { return lease & ((1 << CONNECTION_BITS) - 1); }
+/* assignment.py's Holds, which lie one after another in a bytearray. */
+typedef struct { size_t count; int64_t *workers, *leases, *seats, *attempts, *tasks; } Holds;
 
-static int append_index(PyObject *list, size_t index) {
-    OWNED number = PyLong_FromSize_t(index);
-    return number ? PyList_Append(list, number) : -1;
+static int to_holds(PyObject *object, Holds *holds) {
+    if (!PyByteArray_Check(object)) return PyErr_SetString(PyExc_TypeError, "holds must be a bytearray"), 0;
+    size_t count = PyByteArray_GET_SIZE(object) / (HOLD_COLUMNS * sizeof(int64_t));
+    int64_t *at = (int64_t *)PyByteArray_AS_STRING(object);
+    *holds = (Holds){count, at, at + count, at + 2 * count, at + 3 * count, at + 4 * count};
+    return 1;
 }
 
 /* A set of seats. Only its first `used` bytes have been written. */
 typedef struct { Py_ssize_t used; uint8_t bytes[MOST_SEATS / 8]; } Seats;
 
-static void add_seat(Seats *set, size_t seat) {
-    while ((size_t)set->used <= seat / 8) set->bytes[set->used++] = 0;
+static void add_seat(Seats *set, uint16_t seat) {
+    while (set->used <= seat / 8) set->bytes[set->used++] = 0;
     set->bytes[seat / 8] |= 1 << seat % 8;
 }
 
-static bool has_seat(Py_buffer set, size_t seat) {
-    return seat / 8 < (size_t)set.len && AT(set, uint8_t, seat / 8) >> seat % 8 & 1;
+static bool has_seat(const Py_buffer *set, size_t seat) {
+    return seat / 8 < (size_t)set->len && AT(*set, uint8_t, seat / 8) >> seat % 8 & 1;
 }
 
-/* Sets of seats in a dict, by a number that is mostly the same as the last. */
+/* Sets of seats in a dict, by a number that is mostly the same as the last. A set may end in zeros. */
 typedef struct { PyObject *sets, *(*box)(double), *last; double number; } Filing;
 
-static int file_seat(Filing *filing, double number, size_t seat) {
-    if (!filing->last || filing->number != number) {
-        OWNED key = filing->box(number);
-        OWNED empty = PyByteArray_FromStringAndSize(NULL, 0);
-        if (!key || !empty || !(filing->last = PyDict_SetDefault(filing->sets, key, empty))) return -1;
-        filing->number = number;
-    }
-    size_t used = PyByteArray_GET_SIZE(filing->last);
+static int find_set(Filing *filing, PyObject *new_key) {
+    OWNED key = new_key;
+    OWNED empty = PyByteArray_FromStringAndSize(NULL, 0);
+    return key && empty && (filing->last = PyDict_SetDefault(filing->sets, key, empty)) ? 0 : -1;
+}
+
+static inline int add_to_last(Filing *filing, uint16_t seat) {
+    size_t used = PyByteArray_GET_SIZE(filing->last), wanted = seat / 4 + 1;
     if (used <= seat / 8) {
-        if (PyByteArray_Resize(filing->last, seat / 8 + 1) < 0) return -1;
-        memset(PyByteArray_AS_STRING(filing->last) + used, 0, seat / 8 + 1 - used);
+        if (PyByteArray_Resize(filing->last, wanted) < 0) return -1;
+        memset(PyByteArray_AS_STRING(filing->last) + used, 0, wanted - used);
     }
     PyByteArray_AS_STRING(filing->last)[seat / 8] |= 1 << seat % 8;
     return 0;
 }
 
-static PyObject *sort_out(PyObject *module, PyObject *args) {
-    BORROWED(leases); BORROWED(seats); BORROWED(attempts); BORROWED(tasks); BORROWED(live); BORROWED(of_connection);
-    BORROWED(is_behind); BORROWED(missed_since); BORROWED(given); BORROWED(received); BORROWED(arrived);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*y*y*y*y*y*y*y*", &leases, &seats, &attempts, &tasks, &live, &of_connection,
-                          &is_behind, &missed_since, &given, &received, &arrived))
-        return NULL;
-    size_t size = COUNT(is_behind, bool);
-    REQUIRE(leases.len == seats.len && leases.len == attempts.len && leases.len == tasks.len);
-    REQUIRE(COUNT(live, int64_t) == size && COUNT(of_connection, int64_t) == size && COUNT(missed_since, double) == size);
-    REQUIRE(COUNT(given, int64_t) == size && COUNT(received, uint16_t) == size);
-    Seats running;
-    running.used = 0;
-    OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New(); OWNED missed_sets = PyDict_New();
-    OWNED rows = PyList_New(0);
-    if (!reached_sets || !unheard_sets || !missed_sets || !rows) return NULL;
-    Filing reached = {reached_sets, PyLong_FromDouble}, unheard = {unheard_sets, PyLong_FromDouble};
-    Filing missed = {missed_sets, PyFloat_FromDouble};
-    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
-        int64_t lease = AT(leases, int64_t, row);
-        size_t connection = connection_of(lease), seat = AT(seats, int64_t, row);
-        REQUIRE(connection < size && (!lease || seat < MOST_SEATS));
-        bool is_live = lease && AT(live, int64_t, connection) == lease;
-        if (is_live) add_seat(&running, seat);
-        bool has_arrived = has_seat(arrived, seat);
-        if (is_live && has_arrived) continue; /* as nearly all are, so the other columns stay unread */
-        if (!lease || AT(of_connection, int64_t, connection) != lease) {
-            if (append_index(rows, row) < 0) return NULL;
-            continue;
-        }
-        int64_t attempt = AT(attempts, int64_t, row), count = AT(given, int64_t, connection);
-        uint16_t on_their_way = count - AT(received, uint16_t, connection);
-        if (!has_arrived && AT(tasks, int64_t, row) <= count - on_their_way && file_seat(&reached, attempt, seat) < 0) return NULL;
-        if (AT(is_behind, bool, connection)) {
-            double since = AT(missed_since, double, connection);
-            if (isfinite(since) && file_seat(&missed, since, seat) < 0) return NULL;
-        } else if (!is_live && file_seat(&unheard, attempt, seat) < 0)
-            return NULL;
-    }
-    return Py_BuildValue("y#OOOO", running.bytes, running.used, reached_sets, unheard_sets, missed_sets, rows);
+static inline int file_seat(Filing *filing, double number, uint16_t seat) {
+    if ((!filing->last || filing->number != number) && find_set(filing, filing->box(filing->number = number))) return -1;
+    return add_to_last(filing, seat);
 }
 
-static PyObject *group(PyObject *module, PyObject *args) {
-    BORROWED(seats); BORROWED(numbers);
-    if (!PyArg_ParseTuple(args, "y*y*", &seats, &numbers)) return NULL;
-    REQUIRE(seats.len == numbers.len);
-    size_t count = COUNT(seats, int64_t), top = 0;
-    bool is_used[MOST_GROUPS] = {0};
+static PyObject *sort_out(PyObject *module, PyObject *args) {
+    Table *table;
+    Holds holds;
+    BORROWED(arrived);
+    if (!PyArg_ParseTuple(args, "O&O&y*", to_table, &table, to_holds, &holds, &arrived)) return NULL;
+    Seats running;
+    running.used = 0;
+    bool has_unleased = false;
+    OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New(); OWNED missed_sets = PyDict_New();
+    if (!reached_sets || !unheard_sets || !missed_sets) return NULL;
+    Filing reached = {reached_sets, PyLong_FromDouble}, unheard = {unheard_sets, PyLong_FromDouble};
+    Filing missed = {missed_sets, PyFloat_FromDouble};
+    for (size_t row = 0; row < holds.count; row++) {
+        int64_t lease = holds.leases[row];
+        uint16_t at = connection_of(lease), seat = holds.seats[row];
+        bool is_live = lease && table->live_lease[at] == lease, has_arrived = has_seat(&arrived, seat);
+        if (is_live) add_seat(&running, seat);
+        if (is_live && has_arrived) continue; /* as nearly all are, so the other columns stay unread */
+        if (!is_open(table, lease)) {
+            has_unleased = true;
+            continue;
+        }
+        uint16_t on_their_way = table->given[at] - table->received[at];
+        if (!has_arrived && holds.tasks[row] <= table->given[at] - on_their_way && file_seat(&reached, holds.attempts[row], seat))
+            return NULL;
+        if (table->is_behind[at]) {
+            if (isfinite(table->missed_since[at]) && file_seat(&missed, table->missed_since[at], seat)) return NULL;
+        } else if (!is_live && file_seat(&unheard, holds.attempts[row], seat))
+            return NULL;
+    }
+    return Py_BuildValue("y#OOON", running.bytes, running.used, reached_sets, unheard_sets, missed_sets, PyBool_FromLong(has_unleased));
+}
+
+/* Files the seat of a hold whose lease has closed. Returns whether its worker had it, or -1 with an exception. */
+static int close_hold(Holds *holds, size_t row, PyObject *closings, PyObject *forgotten, Filing *closed) {
+    OWNED lease = PyLong_FromLongLong(holds->leases[row]);
+    PyObject *closing = lease ? PyDict_GetItemWithError(closings, lease) : NULL, *how;
+    double had_until;
+    if (PyErr_Occurred() || !PyArg_Parse(closing ? closing : forgotten, "(dO)", &had_until, &how)) return -1;
+    bool had_seat = holds->tasks[row] <= had_until;
+    holds->leases[row] = 0;
+    PyObject *key = Py_BuildValue("LNO", (long long)holds->attempts[row], PyBool_FromLong(had_seat), how);
+    return find_set(closed, key) || add_to_last(closed, holds->seats[row]) ? -1 : had_seat;
+}
+
+static PyObject *kept_rows(Holds holds, const uint8_t *is_kept, size_t count) {
+    PyObject *kept = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * count * sizeof(int64_t));
+    int64_t *to = kept ? (int64_t *)PyByteArray_AS_STRING(kept) : NULL, *from = holds.workers;
+    for (size_t column = 0; kept && column < HOLD_COLUMNS; column++)
+        for (size_t row = 0; row < holds.count; row++, from++)
+            if (is_kept[row]) *to++ = *from;
+    return kept;
+}
+
+static PyObject *close_holds(PyObject *module, PyObject *args) {
+    Table *table;
+    Holds holds;
+    PyObject *rows, *closings, *forgotten, *here;
+    int may_repeat;
+    if (!PyArg_ParseTuple(args, "O&OO!OO!p", to_table, &table, &rows, &PyDict_Type, &closings, &forgotten, &PyDict_Type, &here,
+                          &may_repeat) || !to_holds(rows, &holds))
+        return NULL;
+    OWNED closed_sets = PyDict_New(); OWNED ended = PyDict_New(); OWNED loose = PyList_New(0);
+    if (!closed_sets || !ended || !loose) return NULL;
+    Filing closed = {closed_sets};
+    BUFFER(marks); BUFFER(finished);
+    uint8_t *is_kept = (uint8_t *)reserve(&marks, holds.count), may_have_ended[1 << 12] = {0};
+    size_t kept = 0;
+    for (size_t row = 0; row < holds.count; row++) { /* `ended` gets a row for each worker that has let a seat go */
+        kept += is_kept[row] = is_open(table, holds.leases[row]);
+        if (is_kept[row]) continue;
+        int had_seat = holds.leases[row] ? close_hold(&holds, row, closings, forgotten, &closed) : 1;
+        if (!had_seat) continue;
+        OWNED worker = PyLong_FromLongLong(holds.workers[row]); OWNED number = PyLong_FromSize_t(row);
+        if (had_seat < 0 || !worker || !number || PyDict_SetItem(ended, worker, number)) return NULL;
+        may_have_ended[(uint64_t)holds.workers[row] % sizeof may_have_ended] = true;
+    }
+    for (size_t row = 0; may_repeat && row < holds.count; row++) { /* or None, if it has another hold */
+        if (!holds.leases[row] || !may_have_ended[(uint64_t)holds.workers[row] % sizeof may_have_ended]) continue;
+        OWNED worker = PyLong_FromLongLong(holds.workers[row]);
+        if (!worker || (PyDict_GetItem(ended, worker) && PyDict_SetItem(ended, worker, Py_None))) return NULL;
+    }
+    PyObject *worker, *number;
+    for (Py_ssize_t place = 0; PyDict_Next(ended, &place, &worker, &number);) {
+        PyObject *connection = PyDict_GetItem(here, worker);
+        if (connection && PyList_Append(loose, connection)) return NULL;
+        if (number == Py_None) continue;
+        size_t row = PyLong_AsSize_t(number);
+        kept += is_kept[row] = true;
+        if (connection) append(&finished, &holds.workers[row], sizeof *holds.workers);
+    }
+    PyObject *left = kept < holds.count ? kept_rows(holds, is_kept, kept) : Py_NewRef(rows);
+    return Py_BuildValue("NONy#", left, closed_sets, PyList_AsTuple(loose), BYTES(finished));
+}
+
+static PyObject *end(PyObject *module, PyObject *args) {
+    Holds holds;
+    long long worker, seat;
+    if (!PyArg_ParseTuple(args, "O&LL", to_holds, &holds, &worker, &seat)) return NULL;
+    PyObject *had_lease = Py_None;
+    for (size_t row = 0; row < holds.count; row++) {
+        if (holds.seats[row] != seat || holds.workers[row] != worker) continue;
+        had_lease = holds.leases[row] || had_lease == Py_True ? Py_True : Py_False;
+        holds.leases[row] = 0;
+    }
+    return Py_NewRef(had_lease);
+}
+
+static PyObject *join(PyObject *module, PyObject *args) {
+    Holds parts[2];
+    if (!PyArg_ParseTuple(args, "O&O&", to_holds, &parts[0], to_holds, &parts[1])) return NULL;
+    PyObject *joined = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * (parts[0].count + parts[1].count) * sizeof(int64_t));
+    char *to = joined ? PyByteArray_AS_STRING(joined) : NULL;
+    for (size_t column = 0; joined && column < HOLD_COLUMNS; column++)
+        for (Holds *part = parts; part < parts + 2; part++)
+            to = mempcpy(to, part->workers + column * part->count, part->count * sizeof(int64_t));
+    return joined;
+}
+
+/* A list of each number that any row has, with the seats of those rows. */
+static PyObject *grouped(const int64_t *seats, const uint8_t *numbers, size_t count) {
+    size_t sizes[MOST_GROUPS] = {0}, starts[MOST_GROUPS], top = 0, total = 0;
     for (size_t row = 0; row < count; row++) {
-        REQUIRE(AT(numbers, uint64_t, row) < MOST_GROUPS && AT(seats, uint64_t, row) < MOST_SEATS);
-        is_used[AT(numbers, uint64_t, row)] = true;
-        top = Py_MAX(top, AT(numbers, uint64_t, row) + 1);
+        size_t size = (uint16_t)seats[row] / 8 + 1;
+        if (size > sizes[numbers[row]]) sizes[numbers[row]] = size, top = Py_MAX(top, numbers[row] + 1u);
     }
+    for (size_t number = 0; number < top; number++) starts[number] = total, total += sizes[number];
+    BUFFER(sets);
+    char *bytes = memset(reserve(&sets, total), 0, total);
+    for (size_t row = 0; row < count; row++) bytes[starts[numbers[row]] + (uint16_t)seats[row] / 8] |= 1 << (seats[row] & 7);
     OWNED groups = PyList_New(0);
-    for (size_t number = 0; groups && number < top; number++) {
-        if (!is_used[number]) continue;
-        Seats set;
-        set.used = 0;
-        for (size_t row = 0; row < count; row++)
-            if (AT(numbers, uint64_t, row) == number) add_seat(&set, AT(seats, uint64_t, row));
-        OWNED item = Py_BuildValue("ny#", (Py_ssize_t)number, set.bytes, set.used);
-        if (!item || PyList_Append(groups, item)) return NULL;
-    }
+    for (Py_ssize_t number = 0; groups && (size_t)number < top; number++)
+        if (sizes[number] && add_to_list(groups, Py_BuildValue("ny#", number, bytes + starts[number], (Py_ssize_t)sizes[number])))
+            return NULL;
     return Py_XNewRef(groups);
 }
 
-static size_t count_once(uint8_t *counted, const bool *able, size_t connection) {
-    bool is_new = able[connection] && !(counted[connection / 8] >> connection % 8 & 1);
-    counted[connection / 8] |= 1 << connection % 8;
+static PyObject *group(PyObject *module, PyObject *args) {
+    Holds holds;
+    BORROWED(zones);
+    if (!PyArg_ParseTuple(args, "O&y*", to_holds, &holds, &zones)) return NULL;
+    REQUIRE((size_t)zones.len == holds.count);
+    BUFFER(narrow);
+    uint8_t *attempts = (uint8_t *)reserve(&narrow, holds.count);
+    for (size_t row = 0; row < holds.count; row++) attempts[row] = holds.attempts[row];
+    return Py_BuildValue("NN", grouped(holds.seats, attempts, holds.count), grouped(holds.seats, zones.buf, holds.count));
+}
+
+static size_t count_once(uint8_t *counted, const uint8_t *able, size_t connection) {
+    bool is_new = able[connection] & ~counted[connection];
+    counted[connection] = true;
     return is_new;
 }
 
 static PyObject *count_able(PyObject *module, PyObject *args) {
-    BORROWED(leases); BORROWED(live); BORROWED(able);
+    Table *table;
+    Holds holds;
     PyObject *others;
-    if (!PyArg_ParseTuple(args, "y*O!y*y*", &leases, &PyList_Type, &others, &live, &able)) return NULL;
-    size_t size = COUNT(able, bool), count = 0;
-    REQUIRE(size <= 1 << CONNECTION_BITS && COUNT(live, int64_t) >= size);
-    uint8_t counted[(1 << CONNECTION_BITS) / 8 + 1];
-    memset(counted, 0, size / 8 + 1);
-    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
-        int64_t lease = AT(leases, int64_t, row);
-        REQUIRE(connection_of(lease) < size);
-        if (AT(live, int64_t, connection_of(lease)) == lease) count += count_once(counted, able.buf, connection_of(lease));
+    BORROWED(able);
+    if (!PyArg_ParseTuple(args, "O&O&O!y*", to_table, &table, to_holds, &holds, &PyTuple_Type, &others, &able)) return NULL;
+    size_t size = able.len, count = 0;
+    REQUIRE(size <= CONNECTIONS);
+    uint8_t counted[CONNECTIONS];
+    memset(counted, 0, size);
+    for (size_t row = 0; row < holds.count; row++) {
+        uint16_t at = connection_of(holds.leases[row]);
+        REQUIRE(at < size);
+        if (table->live_lease[at] == holds.leases[row]) count += count_once(counted, able.buf, at);
     }
-    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(others); at++) {
-        size_t connection = PyLong_AsSize_t(PyList_GET_ITEM(others, at));
-        REQUIRE(connection < size);
-        count += count_once(counted, able.buf, connection);
+    for (Py_ssize_t place = 0; place < PyTuple_GET_SIZE(others); place++) {
+        size_t at = PyLong_AsSize_t(PyTuple_GET_ITEM(others, place));
+        REQUIRE(at < size);
+        count += count_once(counted, able.buf, at);
     }
     return PyLong_FromSize_t(count);
 }
 
-static int compare_leases(const void *left, const void *right) {
-    int64_t a = *(const int64_t *)left, b = *(const int64_t *)right;
-    return (a > b) - (a < b);
-}
-
 static PyObject *find_any(PyObject *module, PyObject *args) {
-    BORROWED(wanted);
-    PyObject *rounds;
-    if (!PyArg_ParseTuple(args, "O!y*", &PyList_Type, &rounds, &wanted)) return NULL;
-    uint8_t may_match[(1 << CONNECTION_BITS) / 8] = {0};
-    for (size_t at = 0; at < COUNT(wanted, int64_t); at++) {
-        size_t connection = connection_of(AT(wanted, int64_t, at));
-        may_match[connection / 8] |= 1 << connection % 8;
+    PyObject *rounds, *wanted;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &rounds, &PySet_Type, &wanted)) return NULL;
+    OWNED each = PySequence_List(wanted); OWNED found = PyList_New(0);
+    if (!each || !found) return NULL;
+    uint8_t may_match[CONNECTIONS / 8] = {0};
+    for (Py_ssize_t place = 0; place < PyList_GET_SIZE(each); place++) {
+        uint16_t at = connection_of(PyLong_AsLongLong(PyList_GET_ITEM(each, place)));
+        may_match[at / 8] |= 1 << at % 8;
     }
-    OWNED found = PyList_New(0);
-    for (Py_ssize_t index = 0; found && index < PyList_GET_SIZE(rounds); index++) {
-        BORROWED(leases);
-        if (PyObject_GetBuffer(PyList_GET_ITEM(rounds, index), &leases, PyBUF_SIMPLE) < 0) return NULL;
-        for (const int64_t *lease = leases.buf, *end = lease + COUNT(leases, int64_t); lease < end; lease++) {
-            size_t connection = connection_of(*lease);
-            if (!(may_match[connection / 8] >> connection % 8 & 1)) continue;
-            if (!bsearch(lease, wanted.buf, COUNT(wanted, int64_t), sizeof *lease, compare_leases)) continue;
-            if (append_index(found, index) < 0) return NULL;
-            break;
+    if (PyErr_Occurred()) return NULL;
+    for (Py_ssize_t index = 0; index < PyList_GET_SIZE(rounds); index++) {
+        Holds holds;
+        if (!to_holds(PyList_GET_ITEM(rounds, index), &holds)) return NULL;
+        int has_any = 0;
+        for (const int64_t *lease = holds.leases, *stop = lease + holds.count; lease < stop && !has_any; lease++) {
+            if (!(may_match[connection_of(*lease) / 8] >> connection_of(*lease) % 8 & 1)) continue;
+            OWNED number = PyLong_FromLongLong(*lease);
+            has_any = number ? PySet_Contains(wanted, number) : -1;
         }
+        if (has_any < 0 || (has_any && add_to_list(found, PyLong_FromSsize_t(index)))) return NULL;
     }
-    return Py_XNewRef(found);
-}
-
-static PyObject *leased(PyObject *module, PyObject *args) {
-    BORROWED(workers); BORROWED(leases); BORROWED(wanted);
-    if (!PyArg_ParseTuple(args, "y*y*y*", &workers, &leases, &wanted)) return NULL;
-    REQUIRE(workers.len == leases.len);
-    bool may_match[1 << 12] = {0};
-    for (size_t at = 0; at < COUNT(wanted, int64_t); at++) may_match[AT(wanted, uint64_t, at) % sizeof may_match] = true;
-    OWNED found = PySet_New(NULL);
-    for (size_t row = 0; found && row < COUNT(workers, int64_t); row++) {
-        const int64_t *worker = &AT(workers, int64_t, row);
-        if (!may_match[(uint64_t)*worker % sizeof may_match] || !AT(leases, int64_t, row)) continue;
-        if (!bsearch(worker, wanted.buf, COUNT(wanted, int64_t), sizeof *worker, compare_leases)) continue;
-        OWNED number = PyLong_FromLongLong(*worker);
-        if (!number || PySet_Add(found, number)) return NULL;
-    }
-    return Py_XNewRef(found);
+    return Py_NewRef(found);
 }
 
 static PyObject *holders(PyObject *module, PyObject *args) {
-    BORROWED(leases); BORROWED(seats); BORROWED(wanted); BORROWED(of_connection);
-    if (!PyArg_ParseTuple(args, "y*y*y*y*", &leases, &seats, &wanted, &of_connection)) return NULL;
-    REQUIRE(leases.len == seats.len);
+    Table *table;
+    Holds holds;
+    BORROWED(wanted);
+    if (!PyArg_ParseTuple(args, "O&O&y*", to_table, &table, to_holds, &holds, &wanted)) return NULL;
     BUFFER(connections); BUFFER(theirs);
-    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
-        size_t seat = AT(seats, int64_t, row);
-        if (!has_seat(wanted, seat)) continue;
-        int64_t lease = AT(leases, int64_t, row);
-        size_t connection = connection_of(lease);
-        REQUIRE(connection < COUNT(of_connection, int64_t));
-        if (!lease || AT(of_connection, int64_t, connection) != lease) continue;
-        append(&connections, &connection, sizeof connection);
-        append(&theirs, &seat, sizeof seat);
+    for (size_t row = 0; row < holds.count; row++) {
+        if (!has_seat(&wanted, holds.seats[row]) || !is_open(table, holds.leases[row])) continue;
+        append(&connections, &(int64_t){connection_of(holds.leases[row])}, sizeof(int64_t));
+        append(&theirs, &holds.seats[row], sizeof *holds.seats);
     }
     return Py_BuildValue("y#y#", BYTES(connections), BYTES(theirs));
 }
 
+static PyObject *outlast(PyObject *module, PyObject *args) {
+    Table *table;
+    Holds holds;
+    BORROWED(wanted);
+    double due, awaited_from, now;
+    if (!PyArg_ParseTuple(args, "O&O&y*ddd", to_table, &table, to_holds, &holds, &wanted, &due, &awaited_from, &now)) return NULL;
+    for (size_t row = 0; row < holds.count; row++) {
+        if (!has_seat(&wanted, holds.seats[row]) || !is_open(table, holds.leases[row])) continue;
+        uint16_t at = connection_of(holds.leases[row]);
+        if (due < INFINITY && table->straggling_until[at] < due) table->straggling_until[at] = due;
+        if (table->busy_until[at] < awaited_from) table->busy_until[at] = now;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *find_turns(PyObject *module, PyObject *args) {
+    BORROWED(ring); BORROWED(available); BORROWED(matches);
+    Py_ssize_t first;
+    if (!PyArg_ParseTuple(args, "y*ny*y*", &ring, &first, &available, &matches)) return NULL;
+    size_t size = COUNT(ring, uint16_t), count = 0;
+    REQUIRE((size_t)first <= size && (size_t)available.len == size && matches.len == available.len);
+    OWNED turns = PyByteArray_FromStringAndSize(NULL, size * sizeof(int64_t));
+    if (!turns) return NULL;
+    int64_t *to = (int64_t *)PyByteArray_AS_STRING(turns);
+    for (size_t place = first; place < first + size; place++) {
+        uint16_t at = AT(ring, uint16_t, place < size ? place : place - size);
+        REQUIRE(at < size);
+        to[count] = at;
+        count += (AT(available, uint8_t, at) & AT(matches, uint8_t, at)) != 0;
+    }
+    return Py_BuildValue("On", turns, (Py_ssize_t)count);
+}
+
+static PyObject *fewest_slots(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(connections);
+    if (!PyArg_ParseTuple(args, "O&y*", to_table, &table, &connections)) return NULL;
+    int fewest = INT_MAX;
+    for (size_t place = 0; place < COUNT(connections, int64_t); place++)
+        fewest = Py_MIN(fewest, free_slots(table, connection_of(AT(connections, int64_t, place))));
+    return PyLong_FromLong(fewest);
+}
+
+static PyObject *count_tasks(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(connections); BORROWED(available);
+    int tasks;
+    double due;
+    if (!PyArg_ParseTuple(args, "O&y*idw*", to_table, &table, &connections, &tasks, &due, &available)) return NULL;
+    for (size_t place = 0; place < COUNT(connections, int64_t); place++) {
+        uint16_t at = AT(connections, int64_t, place);
+        REQUIRE(at < available.len);
+        if (!busy_slots(table, at)) table->busy_until[at] = table->straggling_until[at] = 0;
+        table->given[at] += tasks, table->held_for[at] = 0;
+        table->busy_until[at] = Py_MAX(table->busy_until[at], due);
+        AT(available, uint8_t, at) = free_slots(table, at) > 0;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *make(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(connections); BORROWED(seats); BORROWED(attempts);
+    uint16_t offer;
+    if (!PyArg_ParseTuple(args, "O&y*y*y*H", to_table, &table, &connections, &seats, &attempts, &offer)) return NULL;
+    size_t count = COUNT(connections, int64_t), row = 0;
+    REQUIRE(seats.len <= MOST_SEATS / 8 && (!attempts.len || attempts.len == connections.len));
+    OWNED rows = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * count * sizeof(int64_t));
+    OWNED given = PyBytes_FromStringAndSize(NULL, count * sizeof(uint64_t)); OWNED zones = PyBytes_FromStringAndSize(NULL, count);
+    Holds holds;
+    if (!rows || !given || !zones || !to_holds(rows, &holds)) return NULL;
+    for (Py_ssize_t byte = 0; byte < seats.len && row < count; byte++)
+        for (unsigned bits = AT(seats, uint8_t, byte); bits && row < count; bits &= bits - 1, row++) {
+            uint16_t at = AT(connections, int64_t, row), seat = 8 * byte + __builtin_ctz(bits);
+            uint16_t attempt = attempts.len ? AT(attempts, int64_t, row) : 0, task[] = {seat, attempt, offer, at};
+            holds.workers[row] = table->worker[at], holds.leases[row] = table->lease[at], holds.tasks[row] = table->given[at];
+            holds.seats[row] = seat, holds.attempts[row] = attempt;
+            memcpy(PyBytes_AS_STRING(given) + row * sizeof task, task, sizeof task);
+            PyBytes_AS_STRING(zones)[row] = table->zone[at];
+        }
+    REQUIRE(row == count);
+    return PyTuple_Pack(3, rows, zones, given);
+}
+
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
+    {"close", close_holds, METH_VARARGS, NULL},
+    {"end", end, METH_VARARGS, NULL},
+    {"join", join, METH_VARARGS, NULL},
     {"group", group, METH_VARARGS, NULL},
     {"count_able", count_able, METH_VARARGS, NULL},
     {"find_any", find_any, METH_VARARGS, NULL},
-    {"leased", leased, METH_VARARGS, NULL},
     {"holders", holders, METH_VARARGS, NULL},
+    {"outlast", outlast, METH_VARARGS, NULL},
+    {"find_turns", find_turns, METH_VARARGS, NULL},
+    {"fewest_slots", fewest_slots, METH_VARARGS, NULL},
+    {"count_tasks", count_tasks, METH_VARARGS, NULL},
+    {"make", make, METH_VARARGS, NULL},
     {NULL},
 };
 

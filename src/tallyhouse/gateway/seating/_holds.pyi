@@ -1,25 +1,77 @@
-"""The passes over a round's holds. hold_rules.py defines them. Numbers have 64 bits, but 16 in `received`."""
+"""The passes that make a round's holds, and read them.
 
+`holds` are the columns of assignment.py's `Holds`, end to end. Sets of seats are packed bitmaps, and numbers
+in columns have 64 bits.
+"""
+
+from typing import TypeVar
+
+from tallyhouse.gateway.table import Table
 from tallyhouse.wire.columns import Column
 
+_How = TypeVar("_How")
+
 def sort_out(
-    leases: Column,
-    seats: Column,
-    attempts: Column,
-    tasks: Column,
-    live: Column,
-    of_connection: Column,
-    is_behind: Column,
-    missed_since: Column,
-    given: Column,
-    received: Column,
-    arrived: bytes,
+    table: Table, holds: bytearray, arrived: bytes, /
+) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], bool]:
+    """The seats with a live lease, three sets of those with an open one, and whether any hold has neither.
+
+    The three may end in zeros. They are: by attempt, those whose tasks have arrived; by attempt, those whose
+    workers are silent; and those whose workers are missed, by since when. The first leaves out the seats in
+    `arrived`, as they are known already.
+    """
+
+def close(
+    table: Table,
+    holds: bytearray,
+    closings: dict[int, tuple[float, _How]],
+    forgotten: tuple[float, _How],
+    here: dict[int, int],
+    may_repeat: bool,
     /,
-) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], list[int]]: ...
-def group(seats: Column, numbers: Column, /) -> list[tuple[int, bytes]]: ...
-def count_able(leases: Column, others: list[int], live: Column, able: Column, /) -> int: ...
-def find_any(rounds: list[Column], wanted: Column, /) -> list[int]: ...
-def leased(workers: Column, leases: Column, wanted: Column, /) -> set[int]: ...
-def holders(
-    leases: Column, seats: Column, wanted: bytes, of_connection: Column, /
-) -> tuple[bytes, bytes]: ...
+) -> tuple[bytearray, dict[tuple[int, bool, _How], bytes], tuple[int, ...], bytes]:
+    """Takes closed leases off their holds. Of those with none, it keeps one for each worker with no other.
+
+    `closings` has, by lease, the last task that its worker had, and how it closed. A later one's hold goes.
+    Returns the holds that are left, and the closed ones' seats by attempt, whether they had them, and how.
+    Then, of the workers that are `here` and have let a seat go, the connections; and the ids of those of
+    them that hold no other, which only if `may_repeat` can be fewer.
+    """
+
+def end(holds: bytearray, worker: int, seat: int, /) -> bool | None:
+    """Takes the lease off this worker's holds of this seat. Returns whether any had one, or None for none."""
+
+def join(holds: bytearray, more: bytearray, /) -> bytearray: ...
+def group(holds: bytearray, zones: bytes, /) -> tuple[list[tuple[int, bytes]], list[tuple[int, bytes]]]:
+    """The seats under each attempt, and under each zone. `zones` has a byte for each hold."""
+
+def count_able(table: Table, holds: bytearray, others: tuple[int, ...], able: Column, /) -> int:
+    """How many workers are able, of those with a live lease among these and those on other connections."""
+
+def find_any(rounds: list[bytearray], leases: set[int], /) -> list[int]:
+    """Which of these rounds' holds have any of the leases."""
+
+def holders(table: Table, holds: bytearray, seats: bytes, /) -> tuple[bytes, bytes]:
+    """The connections and the seats of the holds with one of these seats and an open lease."""
+
+def outlast(
+    table: Table, holds: bytearray, seats: bytes, due: float, awaited_from: float, now: float, /
+) -> None:
+    """Notes those same workers as stragglers, and ends each one's `busy_until` if under `awaited_from`."""
+
+def find_turns(ring: Column, first: int, available: Column, matches: Column, /) -> tuple[bytearray, int]:
+    """The connections that are in both masks, once round a ring of 16-bit numbers, and how many they are."""
+
+def fewest_slots(table: Table, connections: Column, /) -> int:
+    """That any of these workers has free."""
+
+def count_tasks(table: Table, connections: Column, tasks: int, due: float, available: Column, /) -> None:
+    """Each is given so many tasks, the last due then. It stays available if it has a slot left."""
+
+def make(
+    table: Table, connections: Column, seats: bytes, attempts: Column | bytes, offer: int, /
+) -> tuple[bytearray, bytes, bytes]:
+    """Holds of the first of these seats, with their zones and GIVEN rows. Their tasks have been counted.
+
+    `attempts` may be empty, if all are 0.
+    """

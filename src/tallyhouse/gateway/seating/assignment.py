@@ -17,14 +17,13 @@ Small rounds that are dealt together, and go to the same workers in one frame, s
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tallyhouse.gateway.presence.leases import (
     GRACED,
@@ -64,8 +63,11 @@ class Holds(NamedTuple):
     def take(self, rows: Column | slice) -> "Holds":
         return Holds(*(column[rows] for column in self))
 
+    def packed(self) -> bytearray:
+        return bytearray(np.concatenate(self, dtype="i8").data)
 
-_NO_HOLDS = Holds(*np.zeros((len(Holds._fields), 0), "i8"))
+
+HOLD_BYTES = 8 * len(Holds._fields)
 
 
 class _Offers(Struct, gc=False):
@@ -132,7 +134,7 @@ class Assignment(Struct, eq=False, gc=False):
     blamed: dict[int, int] = {}  # for `Benching.strike_failures`
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
     loose: tuple[int, ...] = ()  # connections of workers whose holds have no live lease
-    holds: Holds = _NO_HOLDS
+    rows: bytearray = bytearray()  # its holds' columns, end to end
     saved: dict[int, bytes] | None = None  # the states of waiting seats
     _early_offers: dict[int, int] = {}  # those left, by unseated worker
     _later_attempts: dict[int, Bitmap] = {}  # the dealt seats past attempt 0
@@ -143,13 +145,21 @@ class Assignment(Struct, eq=False, gc=False):
     _packed_zones: dict[str, bytes] | None = None
 
     @property
+    def holds(self) -> Holds:
+        return Holds(*np.frombuffer(self.rows, "i8").reshape(len(Holds._fields), -1))
+
+    @property
+    def size(self) -> int:
+        return len(self.rows) // HOLD_BYTES
+
+    @property
     def held(self) -> Bitmap:
         return bitmaps.of_numbers(self.holds.seats[self.holds.leases != NO_LEASE])
 
     @property
     def is_new(self) -> bool:
         """No seat of it has had a worker here, or an attempt elsewhere."""
-        return not (len(self.holds.seats) or self._offers or self._later_attempts)
+        return not (self.rows or self._offers or self._later_attempts)
 
     @property
     def keys(self) -> list[int]:
@@ -168,7 +178,7 @@ class Assignment(Struct, eq=False, gc=False):
             rank=None,
             zones=self.zones.copy(),
             blamed=self.blamed.copy(),
-            holds=self.holds._replace(leases=self.holds.leases.copy()),
+            rows=self.rows.copy(),
             _early_offers=self._early_offers.copy(),
             _later_attempts=self._later_attempts.copy(),
             _offers={attempt: replace(offers) for attempt, offers in self._offers.items()},
@@ -223,44 +233,28 @@ class Assignment(Struct, eq=False, gc=False):
         if order.answered:
             self._add_answerers(np.frombuffer(order.answered, "<i8"))
 
-    def attempts_of(self, seats: Column) -> Column:
-        """The attempt under which each of these seats was last dealt here."""
-        attempts = np.zeros(len(seats), "i8")
-        for attempt in sorted(self._later_attempts):
-            attempts[bitmaps.contains(self._later_attempts[attempt], seats)] = attempt
-        return attempts
-
-    def add(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
-        """`zones` has the number of each worker's zone."""
-        for attempt, packed in _holds.group(holds.seats, holds.attempts):
-            self._offers_of(attempt).sent |= (seats := unpack(packed))
-            self.waiting &= ~seats
-            self._ended &= ~seats
-            self.zones = {name: held & ~seats for name, held in self.zones.items()}
-        for zone, packed in _holds.group(holds.seats, zones):
-            self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
-        self._append(holds)
-
-    def add_all(self, holds: Holds, zones: dict[str, Bitmap]) -> None:
-        """For a new round, all of whose waiting seats have found workers."""
-        self._offers_of(0).sent, self.waiting, self.zones = self.waiting, 0, zones
-        self._append(holds)
+    def seat(self, connections: Column, seats: Bitmap, offer: int, roster: Roster) -> bytes:
+        """Gives these workers, whose tasks have been counted, the first of the seats. Returns GIVEN rows."""
+        attempts = self._attempts_of(seats)[: len(connections)] if self._later_attempts else b""
+        rows, zones, given = _holds.make(roster.table, connections, pack(seats), attempts, offer)
+        self._add(rows, zones, roster.zones)
+        return given
 
     def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
-        """As `add`, for holds that it may have already."""
+        """Holds that it may have already. `zones` has the number of each worker's zone."""
         self._may_repeat = True
-        if _holds.find_any([self.holds.leases], np.sort(holds.leases)):
+        if self.rows and _holds.find_any([self.rows], set(holds.leases.tolist())):
             is_new = ~among(_names(holds), np.sort(_names(self.holds)))
             holds, zones = holds.take(is_new), zones[is_new]
-        self.add(holds, zones, zone_names)
+        self._add(holds.packed(), zones.astype("u1").tobytes(), zone_names)
 
     def end_hold(self, worker: int, seat: int, has_failed: bool = False) -> None:
         """The worker no longer owes the seat, and will be given no other."""
-        is_theirs = (self.holds.workers == worker) & (self.holds.seats == seat)
-        if is_theirs.any():
-            self._end_holds(is_theirs)
-        else:
+        had_lease = _holds.end(self.rows, worker, seat)
+        if had_lease is None:
             self._add_answerers(np.array([worker]))
+        elif had_lease:
+            self._ended |= 1 << seat
         if has_failed and self.is_wide:  # the leader knows of that already
             self.has_untold_failure = True
         else:
@@ -272,8 +266,8 @@ class Assignment(Struct, eq=False, gc=False):
         is_theirs = among(holds.seats, np.sort(seats))
         found = zip(holds.workers[is_theirs].tolist(), holds.seats[is_theirs].tolist(), strict=True)
         is_theirs[true_at(is_theirs)] = [pair in pairs for pair in found]
-        self._end_holds(is_theirs)
-        self.holds = holds.take(~is_theirs)
+        self._ended |= bitmaps.of_numbers(holds.seats[is_theirs & (holds.leases != NO_LEASE)])
+        self.rows = holds.take(~is_theirs).packed()
         for worker, _ in pairs:
             self._early_offers.setdefault(worker, EARLY_OFFERS)
         self.note_change()
@@ -292,28 +286,25 @@ class Assignment(Struct, eq=False, gc=False):
             offers.handed_back |= 1 << seat
             offers.declined |= is_declined << seat
 
-    def holders(self, seats: Bitmap, leases: Leases) -> tuple[Column, Column]:
+    def note_stragglers(self, seats: bytes, awaited_from: float, roster: Roster, now: float) -> None:
+        """These seats' tasks outlast the round. Their slots are not awaited unless a task is due so late."""
+        _holds.outlast(roster.table, self.rows, seats, self.due, awaited_from, now)
+
+    def holders(self, seats: Bitmap, roster: Roster) -> tuple[Column, Column]:
         """The open connections that hold any of these seats, and the seat of each."""
-        connections, theirs = _holds.holders(
-            self.holds.leases, self.holds.seats, pack(seats), leases.of_connection
-        )
+        connections, theirs = _holds.holders(roster.table, self.rows, pack(seats))
         return np.frombuffer(connections, "i8"), np.frombuffer(theirs, "i8")
 
     def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
         """`zero` is when the shard's clock began, on ours."""
-        standings = leases.live, leases.of_connection, leases.is_behind, leases.missed_since
         arrived = pack(self._offers[0].reached) if 0 in self._offers and len(self._offers) == 1 else b""
-        running, reached, unheard, missed, rows = _holds.sort_out(
-            *self.holds[1:], *standings, roster.given, roster.received, arrived
-        )
+        running, reached, unheard, missed, has_unleased = _holds.sort_out(roster.table, self.rows, arrived)
         for attempt, seats in reached.items():
             self._offers_of(attempt).reached |= unpack(seats)
         for attempt, seats in unheard.items():
             self._offers_of(attempt).unheard = unpack(seats)
         self.loose, self.has_untold_failure = (), False
-        finished = (
-            self._keep_ended(self._read_closings(rows, leases, now), len(rows), roster) if rows else b""
-        )
+        finished = self._follow_closings(roster, leases, now) if has_unleased else b""
         if self._absences or self._ended:
             unheld = ~unpack(running)
             recent = (
@@ -332,91 +323,65 @@ class Assignment(Struct, eq=False, gc=False):
             waiting=pack(self.waiting),
             running=running,
             withdrawn=pack(self.withdrawn),
-            seated=_holds.count_able(self.holds.leases, [*self.loose], leases.live, able),
+            seated=_holds.count_able(roster.table, self.rows, self.loose, able),
             zones=self._packed_zones,
             progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
             absences=[
-                *(Absence(since - zero, True, bytes(seats), True) for since, seats in missed.items()),
+                *(Absence(since - zero, True, pack(unpack(seats)), True) for since, seats in missed.items()),
                 *(
                     Absence(since - zero, is_excused, pack(seats), was_silent=was_silent)
                     for (since, is_excused, was_silent), seats in self._absences.items()
                 ),
             ],
-            seated_by_tag=self._seated_by_tag(self.panel, roster, leases, able) if self.panel else None,
+            seated_by_tag=self._seated_by_tag(self.panel, roster, able) if self.panel else None,
             finished=finished,
             versatile=self._versatile(self.panel, roster) if self.panel else b"",
             ended=pack(self._ended),
         )
 
-    def _end_holds(self, are_ended: Column) -> None:
-        for seat in self.holds.seats[are_ended & (self.holds.leases != NO_LEASE)].tolist():
-            self._ended |= 1 << seat
-        self.holds.leases[are_ended] = NO_LEASE
+    def _attempts_of(self, seats: Bitmap) -> Column:
+        """The attempt under which each of these seats was last dealt here."""
+        numbers = bitmaps.numbers(seats)
+        attempts = np.zeros(len(numbers), "i8")
+        for attempt in sorted(self._later_attempts):
+            attempts[bitmaps.contains(self._later_attempts[attempt], numbers)] = attempt
+        return attempts
+
+    def _add(self, rows: bytearray, zones: bytes, zone_names: list[str]) -> None:
+        by_attempt, by_zone = _holds.group(rows, zones)
+        for attempt, packed in by_attempt:
+            self._offers_of(attempt).sent |= (seats := unpack(packed))
+            self.waiting &= ~seats
+            self._ended &= ~seats
+            self.zones = {name: held & ~seats for name, held in self.zones.items()}
+        for zone, packed in by_zone:
+            self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
+        self._append(rows)
 
     def _versatile(self, panel: dict[str, Need], roster: Roster) -> bytes:
         holds = self.holds.take(self.holds.leases != NO_LEASE)
         tags = np.sum([roster.matches(need)[connections_of(holds.leases)] for need in panel.values()], axis=0)
         return bytes(np.column_stack((holds.seats, holds.workers))[tags > 1].astype("<i8").tobytes())
 
-    def _seated_by_tag(
-        self, panel: dict[str, Need], roster: Roster, leases: Leases, able: Column
-    ) -> dict[str, int]:
+    def _seated_by_tag(self, panel: dict[str, Need], roster: Roster, able: Column) -> dict[str, int]:
         """A worker with several of the tags counts under each, whichever seat it has had."""
-        loose = [*self.loose]
         return {
-            tag: _holds.count_able(self.holds.leases, loose, leases.live, able & roster.matches(need))
+            tag: _holds.count_able(roster.table, self.rows, self.loose, able & roster.matches(need))
             for tag, need in panel.items()
         }
 
-    def _read_closings(self, rows: list[int], leases: Leases, now: float) -> dict[int, int]:
-        """For holds with no open lease. Returns a row for each worker that has let a seat go."""
-        holds, ended, places = self.holds, {}, np.array(rows)
-        workers, held_under = holds.workers.take(places).tolist(), holds.leases.take(places).tolist()
-        if not any(held_under):
-            return dict(zip(workers, rows, strict=True))
-        rest = (column.take(places).tolist() for column in (holds.seats, holds.attempts, holds.tasks))
-        forgotten = Closing(Cause.EXCUSED, now, acknowledged=-1)
-        alike: dict[tuple[int, bool, Cause, float, bool, bool], list[int]] = defaultdict(list)  # seats
-        for row, worker, lease, seat, attempt, task in zip(rows, workers, held_under, *rest, strict=True):
-            had_seat = lease == NO_LEASE
-            if not had_seat:
-                end = leases.closings.get(lease, forgotten)
-                had_seat = task <= end.acknowledged or end.cause is Cause.DEATH
-                alike[attempt, had_seat, end.cause, end.since, end.is_own, end.is_draining].append(seat)
-            if had_seat:
-                ended[worker] = row
-        holds.leases[places] = NO_LEASE
-        for facts, seats in alike.items():
-            self._close_holds(bitmaps.union(1 << seat for seat in seats), *facts)
-        return ended
+    def _follow_closings(self, roster: Roster, leases: Leases, now: float) -> bytes:
+        """Returns the ids of the workers here that still count as seated, though they hold nothing."""
+        forgotten = -1, Closing(Cause.EXCUSED, now)
+        self.rows, closed, self.loose, finished = _holds.close(
+            roster.table, self.rows, leases.closings, forgotten, roster.connection_of, self._may_repeat
+        )
+        for (attempt, had_seat, closing), seats in closed.items():
+            self._close_holds(unpack(seats), attempt, had_seat, closing)
+        return finished
 
-    def _keep_ended(self, ended: dict[int, int], unleased: int, roster: Roster) -> bytes:
-        """Of the holds with no lease, keep one for each worker with no other. It still counts as seated.
-
-        Returns the ids of those workers that are here.
-        """
-        holds, here, finished = self.holds, roster.connection_of, ended
-        if self._may_repeat:
-            holders = _holds.leased(holds.workers, holds.leases, np.array(sorted(ended), "i8"))
-            finished = {worker: row for worker, row in ended.items() if worker not in holders}
-        self.loose = tuple([here[worker] for worker in ended if worker in here])
-        if len(finished) < unleased:
-            is_kept = holds.leases != NO_LEASE
-            is_kept[list(finished.values())] = True
-            self.holds = holds.take(true_at(is_kept))
-        return np.array([worker for worker in finished if worker in here], "<i8").tobytes()
-
-    def _close_holds(
-        self,
-        seats: Bitmap,
-        attempt: int,
-        had_seat: bool,
-        cause: Cause,
-        since: float,
-        is_own: bool,
-        drains: bool,
-    ) -> None:
-        """The last four are those of their `Closing`."""
+    def _close_holds(self, seats: Bitmap, attempt: int, had_seat: bool, closing: Closing) -> None:
+        cause, since, is_own, drains = astuple(closing)
         offers = self._offers_of(attempt)
         if cause is Cause.DEATH:
             self._ended |= seats
@@ -434,13 +399,11 @@ class Assignment(Struct, eq=False, gc=False):
         """Workers that have answered for seats which this gateway may not have given them."""
         if len(unknown := np.unique(workers[~np.isin(workers, self.holds.workers)])):
             rest = (np.full(len(unknown), value) for value in (NO_LEASE, NO_SEAT, 0, 0))
-            self._append(Holds(unknown, *rest))
+            self._append(Holds(unknown, *rest).packed())
 
-    def _append(self, holds: Holds) -> None:
-        if len(self.holds.seats):
-            holds = Holds(*map(np.concatenate, zip(self.holds, holds, strict=True)))
-            self._may_repeat = True
-        self.holds, self._packed_zones = holds, None
+    def _append(self, rows: bytearray) -> None:
+        self._may_repeat |= bool(self.rows)
+        self.rows, self._packed_zones = _holds.join(self.rows, rows) if self.rows else rows, None
         self.note_change()
 
     def _offers_of(self, attempt: int) -> _Offers:

@@ -203,14 +203,13 @@ class SeatAssignments:
                 round_.release(worker, seat, attempt, leaves, is_declined=word == DECLINED)
                 self.has_unseated |= bool(round_.waiting)
 
-    def refuse(self, rows: Column, outcomes: Column) -> None:
-        """Results that did not take their seats. Another worker may be given each of them."""
+    def refuse(self, outcomes: dict[tuple[int, int, int], int]) -> None:
+        """By key, worker and seat: results that did not take their seats, which others may be given."""
         if self._gathered or self._adopting:
-            self._after_gathering.append(partial(self.refuse, rows, outcomes))
+            self._after_gathering.append(partial(self.refuse, outcomes))
             return
-        named = zip(rows[["key", "worker", "seat"]].tolist(), outcomes.tolist(), strict=True)
         beaten: dict[Assignment, list[tuple[int, int]]] = {}
-        for (key, worker, seat), outcome in dict(named).items():
+        for (key, worker, seat), outcome in outcomes.items():
             round_ = self.apart(key)
             if round_ and outcome == Code.SEAT_TAKEN:
                 beaten.setdefault(round_, []).append((worker, seat))
@@ -286,14 +285,11 @@ class SeatAssignments:
         return [round_ for round_ in parted if round_.waiting and round_.rank is None]
 
     def holders(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
-        return round_.holders(seats, self._leases)
+        return round_.holders(seats, self._roster)
 
-    def stop_awaiting_slots(self, round_: Assignment, seats: Bitmap, now: float) -> None:
+    def stop_awaiting_slots(self, round_: Assignment, seats: bytes, now: float) -> None:
         """It has sealed, so no input need wait for these seats' workers, unless they have a later task."""
-        connections, _ = self.holders(round_, seats)
-        self._roster.note_stragglers(connections, round_.due)
-        busy_until = self._roster.busy_until
-        busy_until[connections[busy_until.take(connections) < round_.due + EXPIRY_S]] = now
+        round_.note_stragglers(seats, round_.due + EXPIRY_S, self._roster, now)
 
     def get(self, key: int) -> Assignment | None:
         """It may stand for other rounds too."""

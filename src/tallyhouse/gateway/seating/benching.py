@@ -11,6 +11,7 @@ Dispatch, the supply and each round's report all read the standings of the last 
 import heapq
 import itertools
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,8 @@ JOBS_TIDY_S = 5.0
 STRUCK_S = 10.0  # at most, as a rule, between a round's deadline and its seal
 
 Work = tuple[str, str | None, str]  # a handler, its version, and the team whose jobs ask for it
+
+_NOBODY: Column = np.zeros(0, np.intp)
 
 
 class _Trial(NamedTuple):
@@ -74,12 +77,10 @@ class _Card:
         self.rests_until[benched] = now + self.rest_s[benched]
         self.causes.update(dict.fromkeys(benched.tolist(), cause))
 
-    def clear(self, connections: Column) -> None:
+    def clear(self, connection: int) -> None:
         for column in self.watched, self.watched_since, self.reaches, self.missed:
-            column[connections] = 0
-        if self.causes:
-            for connection in connections.tolist():
-                self.causes.pop(connection, None)
+            column[connection] = 0
+        self.causes.pop(connection, None)
 
     def review(self, free: Column, now: float) -> Column:
         """Returns the connections whose standing has changed."""
@@ -133,7 +134,7 @@ class Benching:
         return [deadline for deadline in card.deadlines if deadline < math.inf] if card else []
 
     def changed_since(self, reviews: int) -> Column:
-        return true_at(self._changed_in > reviews)
+        return true_at(self._changed_in > reviews) if reviews < self.reviews else _NOBODY
 
     @property
     def needs_review(self) -> bool:
@@ -150,6 +151,9 @@ class Benching:
         """A result names only its job, and may come long after its round is forgotten."""
         works = self._jobs.setdefault(job, {})
         works[_work(need)] = max(expires, works.get(_work(need), expires))
+
+    def has_card(self, need: Need) -> bool:
+        return _work(need) in self._cards
 
     def has_missed(self, need: Need, connections: Column) -> bool:
         """Whether any of these workers has missed a deadline since it last answered."""
@@ -194,7 +198,7 @@ class Benching:
 
     def note_failure(self, need: Need, connection: int) -> int:
         """It becomes a strike at the seal, if others could answer. Returns what `strike_failures` needs."""
-        return int(self._watch(need, np.array([connection])).watched_since[connection])
+        return int(self._watch(need, [connection]).watched_since.item(connection))
 
     def strike_failures(self, need: Need, watches: dict[int, int], cause: str, now: float) -> None:
         """By connection, what `note_failure` returned. Those with a good result since are let off."""
@@ -206,20 +210,19 @@ class Benching:
     def strike_overdue(self, need: Need, connections: Column, now: float, key: int = 0) -> None:
         """`key` is the round's, if it may have been a trial too."""
         if len(connections := self._unstruck(key, connections, now) if key else connections):
-            self._watch(need, connections).strike(connections, need.deadline, NO_ANSWER, now, now)
+            self._watch(need, connections.tolist()).strike(connections, need.deadline, NO_ANSWER, now, now)
 
-    def note_good_results(self, connections: Column, jobs: Column) -> None:
-        results = list(zip(connections.tolist(), jobs.tolist(), strict=True))
-        works = [(work, job) for job in set(jobs.tolist()) for work in self._jobs.get(job, ())]
-        for theirs, card in self._cards.items():
-            alike = {job for work, job in works if _may_be_same(work, theirs)}
-            if redeemed := {connection for connection, job in results if job in alike}:
-                self._clear(card, np.array(sorted(redeemed)))
+    def note_good_results(self, results: Iterable[tuple[int, int]]) -> None:
+        """Each is a connection and a job."""
+        for connection, job in results:
+            for theirs, card in self._cards.items():
+                if any(_may_be_same(work, theirs) for work in self._jobs.get(job, ())):
+                    self._clear(card, connection)
 
     def leave(self, connections: Column) -> None:
-        if len(watched := connections[self.watched[connections] != 0]):
+        for connection in connections[self.watched[connections] != 0].tolist() if self._cards else ():
             for card in self._cards.values():
-                self._clear(card, watched)
+                self._clear(card, connection)
 
     def tidy(self, now: float) -> None:
         self._struck = {key: each for key, each in self._struck.items() if each[0] > now - STRUCK_S}
@@ -241,19 +244,21 @@ class Benching:
         self._struck[key] = since, np.union1d(struck, connections)
         return np.setdiff1d(connections, struck)
 
-    def _watch(self, need: Need, connections: Column) -> _Card:
+    def _watch(self, need: Need, connections: list[int]) -> _Card:
         if _work(need) not in self._cards:
             self._cards[_work(need)] = _Card(len(self.watched))
         card = self._cards[_work(need)]
-        new = connections[~card.watched[connections]]
         self._watches += 1
-        card.watched[new], card.watched_since[new] = True, self._watches
-        self.watched[new] += 1
+        for connection in connections:
+            if not card.watched.item(connection):
+                card.watched[connection], card.watched_since[connection] = True, self._watches
+                self.watched[connection] = self.watched.item(connection) + 1
         return card
 
-    def _clear(self, card: _Card, connections: Column) -> None:
-        self.watched[connections] -= card.watched[connections]
-        card.clear(connections)
+    def _clear(self, card: _Card, connection: int) -> None:
+        if card.watched.item(connection):
+            self.watched[connection] = self.watched.item(connection) - 1
+            card.clear(connection)
 
 
 def _work(need: Need) -> Work:

@@ -25,14 +25,13 @@ from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.outbox import GIVEN, Outbox
 from tallyhouse.gateway.presence.leases import Leases
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import overlaps
-from tallyhouse.gateway.seating.assignment import Assignment, Holds
+from tallyhouse.gateway.seating import _holds, overlaps
+from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
 from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S
-from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
@@ -247,8 +246,7 @@ class Dispatch:
             if len(turns) < 2 * count:
                 self._strained_until = max(self._strained_until, bundle.due)
             connections = np.sort(turns[:count])
-            free_slots = roster.capacity[connections].view("i2") - roster.busy_slots(connections)
-            size = min(STACK, *free_slots.tolist())
+            size = min(STACK, _holds.fewest_slots(roster.table, connections))
             some, keys = self._part(bundle, keys[:size]), keys[size:]
             rows = np.frombuffer(self._seat(some, seats, connections, 0, now), GIVEN)
             roster.pass_turn(need, int(turns[count - 1]))
@@ -277,7 +275,7 @@ class Dispatch:
         for _, seats, workers in planned or ():
             if len(workers := workers[: self._affordable(round_)]):
                 given = self._seat(round_, seats, workers, 0, now)
-                self._write([round_], np.frombuffer(bytearray(given), GIVEN), now)
+                self._write([round_], _as_rows([given]), now)
         freed &= self._available
         return planned is not None
 
@@ -293,7 +291,7 @@ class Dispatch:
         given, furthest = [], -1
         for index, round_ in enumerate(stack):
             waiting = round_.waiting & seats
-            if 2 * (waiting.bit_count() + len(round_.holds.seats)) > len(turns):
+            if 2 * (waiting.bit_count() + round_.size) > len(turns):
                 self._strained_until = max(self._strained_until, round_.due)
             places = self._pick(round_, waiting.bit_count(), turns)
             if len(places):
@@ -301,7 +299,7 @@ class Dispatch:
                 given.append(self._seat(round_, waiting, turns[places], index, now))
         if given:
             roster.pass_turn(need, turns[furthest])
-            self._write(stack, np.frombuffer(bytearray().join(given), GIVEN), now)
+            self._write(stack, _as_rows(given), now)
 
     def _offer_together(self, stack: list[Assignment], need: Need, turns: Column, now: float) -> bool:
         """New rounds take the same workers, if those have the slots. Returns whether so."""
@@ -311,14 +309,13 @@ class Dispatch:
         if most * sum(len(_terms(each).input) for each in stack) > SENT_BYTES - self._bytes:
             return False
         connections, benching = turns[:most], roster.benching
-        free_slots = roster.capacity[connections].view("i2") - roster.busy_slots(connections)
-        if free_slots.min() < len(stack) or benching.needs_review or benching.has_missed(need, connections):
+        free_slots = _holds.fewest_slots(roster.table, connections)
+        if free_slots < len(stack) or benching.needs_review or benching.has_missed(need, connections):
             return False
         for round_ in stack:
             self._note_offer(round_, round_.waiting.bit_count(), now)
         roster.pass_turn(need, int(turns[most - 1]))
-        self._write(stack, seat_together(stack, connections, roster, self._leases), now)
-        self._available[connections] = roster.free(connections)
+        self._write(stack, _as_rows(seat_together(stack, connections, roster, self._available)), now)
         return True
 
     def _pick(self, round_: Assignment, seats: int, turns: Column) -> Column:
@@ -327,7 +324,7 @@ class Dispatch:
         available = self._roster.unbenched(self._available, _terms(round_).need)
         for some in turns[: wanted + 16], turns:
             fit = available[some]
-            if len(round_.holds.workers):
+            if round_.rows:
                 fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.holds.workers)
             places = true_at(fit)[:wanted]
             if len(places) == wanted or len(some) == len(turns):
@@ -336,28 +333,19 @@ class Dispatch:
 
     def _seat(
         self, round_: Assignment, waiting: Bitmap, connections: Column, index: int, now: float
-    ) -> memoryview:
+    ) -> bytes:
         """Give each of these workers one of these seats. Returns their GIVEN rows."""
-        roster = self._roster
-        seats = bitmaps.numbers(waiting)[: len(connections)]
-        is_late = self._note_offer(round_, len(connections), now)
-        roster.give(
-            connections, _terms(round_).need, round_.keys, round_.zero + _terms(round_).due, is_late, now
+        roster, terms = self._roster, _terms(round_)
+        is_late, keys, due = (
+            self._note_offer(round_, len(connections), now),
+            round_.keys,
+            round_.zero + terms.due,
         )
-        holds = Holds(
-            workers=roster.worker[connections].view("i8"),
-            leases=self._leases.of_connection[connections],
-            seats=seats,
-            attempts=round_.attempts_of(seats),
-            tasks=roster.given[connections],
-        )
-        round_.add(holds, roster.zone[connections].astype("i8"), roster.zones)
+        roster.note_tasks(connections, terms.need, keys, due, is_late, now)
+        _holds.count_tasks(roster.table, connections, len(keys), due, self._available)
+        given = round_.seat(connections, waiting, index, roster)
         roster.review_benching(now)  # a probe is one task
-        self._available[connections] = roster.free(connections)
-        given = np.empty(len(connections), GIVEN)
-        given["seat"], given["attempt"] = seats, holds.attempts
-        given["offer"], given["connection"] = index, connections
-        return given.data
+        return given
 
     def _note_offer(self, round_: Assignment, workers: int, now: float) -> bool:
         """So many get a task of this round, and of any alike. Returns whether they have too little time."""
@@ -400,6 +388,10 @@ class Dispatch:
                     for (shard, key, due_ms), offer in zip(addresses, offers, strict=True)
                 ]
                 self._frames += self._outbox.send_tasks(rows, encoded, now)
+
+
+def _as_rows(given: list[bytes]) -> Column:
+    return np.frombuffer(bytearray().join(given), GIVEN)
 
 
 def _for_each_offer(rows: Column, offers: int) -> Column:

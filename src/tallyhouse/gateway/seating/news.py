@@ -25,7 +25,6 @@ from tallyhouse.gateway.seating import _holds
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.assignments import SeatAssignments
 from tallyhouse.model.job import Need
-from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RoundSeats, Supply
 
 GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
@@ -75,11 +74,11 @@ class News:
             if not (round_ := shard.get(report.key)):
                 continue
             round_.is_wide, round_.described_at, round_.changes_told = False, now, self._count
-            is_large = len(round_.holds.seats) >= WIDE_HOLDS and 8 * len(report.running) >= WIDE_SEATS
+            is_large = round_.size >= WIDE_HOLDS and 8 * len(report.running) >= WIDE_SEATS
             if is_large and not (round_.waiting or round_.panel):
                 needs = [round_.need.untimed] if round_.need else supply
                 able = min((supply[need].able if need in supply else 0 for need in needs), default=0)
-                if 2 * len(round_.holds.seats) <= able:
+                if 2 * round_.size <= able:
                     round_.is_wide, self._wide[round_] = True, None
 
     def spread(self, shards: Iterable[SeatAssignments], now: float) -> None:
@@ -88,40 +87,40 @@ class News:
         gather_s = min(GATHER_S, GATHER_WORKER_S * len(self._roster.hellos))
         is_due = bool(leases) and now - self._noted >= gather_s
         returned, since = self._take_returns()
-        has_news = is_due or lost or len(returned)
+        has_news = is_due or lost or returned
         narrow = [round_ for shard in shards for round_ in shard if not round_.is_wide] if has_news else []
-        if len(returned):
+        if returned:
             _mark(
                 [round_ for round_ in self._wide if round_.is_wide and round_.described_at >= since], returned
             )
         self._tell_wide(gather_s, now)
         if is_due:
-            _mark(narrow, np.fromiter(leases, "i8"))
+            _mark(narrow, leases)
             _mark_unseated(narrow, leases)
             self._noted = now
             leases.clear()
         else:
             _mark(narrow, returned)
             if lost:
-                _mark(
-                    [each for each in narrow if each.may_close_at <= now + GATHER_S], np.fromiter(lost, "i8")
-                )
+                _mark([each for each in narrow if each.may_close_at <= now + GATHER_S], lost)
         regained.clear()
         lost.clear()
 
-    def _take_returns(self) -> tuple[Column, float]:
+    def _take_returns(self) -> tuple[set[int], float]:
         """The regained leases that may hold seats, and when the first of them was lost.
 
         A round that was last described before then has never been told that they were.
         """
+        if not self._changes.regained:
+            return set(), math.inf
         leases = np.fromiter(self._changes.regained, "i8")
         leases = leases[self._roster.given[connections_of(leases)] != 0]
         if not len(leases):
-            return leases, math.inf
+            return set(), math.inf
         connections = connections_of(leases)
         were_lost = (self._lost_lease[connections] == leases).all()
         self._lost_lease[connections] = 0
-        return leases, float(self._lost_at[connections].min()) if were_lost else -math.inf
+        return set(leases.tolist()), float(self._lost_at[connections].min()) if were_lost else -math.inf
 
     def _tell_wide(self, gather_s: float, now: float) -> None:
         count, workers, distant = self._count, len(self._roster.hellos), set()
@@ -140,10 +139,10 @@ class News:
         self.distant = distant
 
 
-def _mark(rounds: list[Assignment], leases: Column) -> None:
+def _mark(rounds: list[Assignment], leases: set[int]) -> None:
     """Those that have a hold under any of these leases."""
-    if rounds and len(leases):
-        for index in _holds.find_any([round_.holds.leases for round_ in rounds], np.sort(leases)):
+    if rounds and leases:
+        for index in _holds.find_any([round_.rows for round_ in rounds], leases):
             rounds[index].note_change()
 
 

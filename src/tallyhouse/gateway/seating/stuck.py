@@ -36,16 +36,15 @@ class StuckWorkers:
         self._answers: list[bytes] = []  # RESULT rows
         self._sift_at = FEW_ANSWERS
 
-    def note_answers(self, rows: list[bytes]) -> None:
+    def note_answers(self, rows: list[Column]) -> None:
         """A hold outlasts its result, since only the leader knows whether that counts.
 
         They are not worth sifting while no worker is anywhere near full. One that fills up all the same is
         taken to owe those seats until their rounds seal.
         """
-        roster, top = self._roster, slice(self._roster.top)
-        free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
-        if free_slots.min(where=roster.live[top], initial=AMPLE_SLOTS) < AMPLE_SLOTS:
-            self._answers += rows
+        roster = self._roster
+        if rows and _holds.fewest_slots(roster.table, true_at(roster.live[: roster.top])) < AMPLE_SLOTS:
+            self._answers += [each.tobytes() for each in rows]
 
     def review(self, rounds: Iterable[Assignment], now: float) -> None:
         """`rounds` are all that are not known to have sealed."""
@@ -55,10 +54,12 @@ class StuckWorkers:
         is_still = (roster.done[top] == self._done[top]) & (self._leases.live[top] == self._lease[top])
         is_held = is_still & ~roster.free(top) & (roster.busy_until[top] > now)
         self._moved_at[top][~is_held] = max(self._looked, now - HELD_S)
-        roster.held_for[top] = is_held * np.maximum(0, np.frexp((now - self._moved_at[top]) / HELD_S)[1])
+        held, roster.held_for[top] = true_at(is_held), 0
+        if len(held):
+            roster.held_for[held] = np.maximum(0, np.frexp((now - self._moved_at[held]) / HELD_S)[1])
         self._looked, self._done[top], self._lease[top] = now, roster.done[top], self._leases.live[top]
         is_due = sum(map(len, self._answers)) > self._sift_at * RESULT.itemsize
-        if (is_due or is_held.any()) and now >= self._search_at:
+        if (is_due or len(held)) and now >= self._search_at:
             timed = [round_ for round_ in rounds if now < round_.due < math.inf]
             self._search_at = now + SEARCH_ROUND_S * len(timed)
             answers = self._sift_answers(timed) if is_due else np.frombuffer(b"".join(self._answers), RESULT)
@@ -77,8 +78,8 @@ class StuckWorkers:
         """Workers that have very many rounds are taken to owe a seat in all but the latest of them."""
         roster, stuck, least = self._roster, true_at(is_held), now
         if len(stuck) and len(timed) > LATEST_ROUNDS:
-            theirs = np.sort(self._leases.of_connection[stuck])
-            timed = [timed[at] for at in _holds.find_any([each.holds.leases for each in timed], theirs)]
+            theirs = set(self._leases.of_connection[stuck].tolist())
+            timed = [timed[at] for at in _holds.find_any([each.rows for each in timed], theirs)]
         if not len(stuck) or not timed:
             roster.busy_until[stuck] = now
             return

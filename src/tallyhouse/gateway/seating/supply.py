@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.roster import Roster, meets
 from tallyhouse.gateway.seating.overlaps import are_several, tags_of
@@ -62,7 +63,7 @@ class SupplyCounter:
         """
         if now < self._ample_until and not is_strained and self._roster.last_return < self._counted_at:
             return False
-        return now >= self._due or (now >= self._due_for_gains and bool(len(self._gained())))
+        return now >= self._due or (now >= self._due_for_gains and bool(self._gained(is_count=False)))
 
     def hurry(self) -> None:
         """The needs have changed."""
@@ -102,17 +103,16 @@ class SupplyCounter:
 
         return sorted(self._wide, key=urgency, reverse=True)
 
-    def _gained(self) -> Column:
+    def _gained(self, is_count: bool) -> list[int]:
         """Able workers, by connection, that have come or may have left the bench since the last count."""
-        roster, top = self._roster, slice(self._roster.top)
-        self._able[roster.benching.changed_since(self._bench_reviews)] = 0
-        self._bench_reviews = roster.benching.reviews
-        return true_at(roster.able() & (roster.worker[top] != self._able[top]))
+        roster = self._roster
+        if self._bench_reviews != roster.benching.reviews:
+            self._able[roster.benching.changed_since(self._bench_reviews)] = 0
+            self._bench_reviews = roster.benching.reviews
+        return _scans.gained(roster.table, roster.top, self._able, is_count)
 
     def _note_gains(self) -> None:
-        roster, top = self._roster, slice(self._roster.top)
-        gained = self._gained().tolist()
-        self._able[top] = roster.worker[top] * roster.able()
+        roster, gained = self._roster, self._gained(is_count=True)
         kinds = {roster.kinds[connection] for connection in gained} if self._wide else set()
         for need in self._wide.keys() - self._outdated.keys() if kinds else ():
             if any(meets(kind, need) and not set(kind.tags).isdisjoint(need.panel) for kind in kinds):
@@ -132,38 +132,13 @@ def _rest_s(supplies: dict[Need, Supply]) -> float:
 def count_supply(
     roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[Need] = ()
 ) -> Supplies:
-    top = slice(roster.top)
-    free_slots = roster.capacity[top].view("i2") - roster.busy_slots(top)
-    has_slot = free_slots > 0
-    stalled = ~has_slot & (roster.busy_until[top] < now)
-    overdue = stalled & (roster.straggling_until[top] < now)
-    room = np.maximum(np.minimum(free_slots, DEEPEST), stalled)
-    live, able = roster.live[top], roster.able()
-    moving = roster.moving[top] & live & ~roster.unsure[top]
-
-    silent = true_at(
-        roster.ready[top] & ~(live | roster.unsure[top] | roster.leaving[top] & ~roster.moving[top])
-    )
-    spans = np.searchsorted(UNHEARD_SPANS_S[:-1], now - leases.reached_at[silent]) if len(silent) else silent
-
     leavers = leases.leavers
-    out_of_reach = _out_of_reach(roster, able) if leavers.are_wanted else None
-
+    out_of_reach = _out_of_reach(roster, roster.able()) if leavers.are_wanted else None
     claims = roster.claims.strongest(now)
-    claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
     soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
-    held_for = roster.held_for[top] * (~has_slot & (roster.busy_until[top] > soonest))
-    has_held = held_for.any()
-
-    def room_of(workers: Column) -> tuple[int, ...]:
-        return tuple((np.bincount(room[workers], minlength=DEEPEST + 1) @ _SEATS_BY_FREE_SLOTS).tolist())
-
-    def held_of(workers: Column) -> tuple[int, ...]:
-        return tuple(np.bincount(held_for[workers])[:0:-1].cumsum()[::-1].tolist())
-
-    def unheard_of(matches: Column, closed: int) -> tuple[int, ...]:
-        first, *rest = np.bincount(spans[matches[silent]], minlength=1).tolist() if len(silent) else [0]
-        return (first + closed, *rest) if first or closed or rest else ()
+    if claims:
+        claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
+        room = np.frombuffer(_scans.room(roster.table, roster.top, now), "u2")
 
     def away_of(need: Need, matches: Column, most: float) -> bytes | None:
         if out_of_reach is None or most < 0:
@@ -182,11 +157,8 @@ def count_supply(
         if not are_several(tags).any():
             return ()
         kinds, pools, sizes = np.unique(tags, return_inverse=True, return_counts=True)
-        free = np.bincount(pools, has_slot[workers]).astype(int)
+        free = np.bincount(pools, roster.free(true_at(workers))).astype(int)
         return tuple(zip(kinds.tolist(), sizes.tolist(), free.tolist(), strict=True))[:MOST_POOLS]
-
-    def zones_of(workers: Column) -> bytes:
-        return np.bincount(roster.zone[top][workers]).astype("<u2").tobytes()
 
     def claims_on(workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
         """For all claims at once, since a panel has many and each of its tags asks."""
@@ -202,29 +174,33 @@ def count_supply(
 
     def count_within(need: Need) -> Supply:
         matches = _matches(roster, need)
-        matching_able, matching_live = roster.unbenched(matches & able, need), matches & live
+        unbenched = roster.unbenched(matches, need)
+        live, able, free, moving, unsure, stalled, overdue, given, seats, zones, silent, held = _scans.tally(
+            roster.table, matches, unbenched, now, soonest, UNHEARD_SPANS_S[:-1]
+        )
         absent = {
             cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
             for cause, kinds in leases.absent.items()
         }
         is_called = bool(rolls) and need.untimed.at(ANY_VERSION) in rolls
-        able_count = int(np.count_nonzero(matching_able))
-        away = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able_count)
+        away = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able)
+        has_roll, unheard = is_called or away is not None, (silent[0] + absent[Cause.SILENCE], *silent[1:])
+        matching_able = unbenched & roster.able() if claims or has_roll or need.panel else unbenched
         return Supply(
-            live=int(np.count_nonzero(matching_live)),
-            able=able_count,
-            free=int(np.count_nonzero(matching_able & has_slot)),
-            unsure=int(np.count_nonzero(matches & moving)) + absent[Cause.OWN],
-            room=room_of(matching_able),
-            given=int(roster.given[top] @ matching_live),
-            excused=int(np.count_nonzero(matches & roster.unsure[top])) + absent[Cause.EXCUSED],
+            live=live,
+            able=able,
+            free=free,
+            unsure=moving + absent[Cause.OWN],
+            room=seats,
+            given=given,
+            excused=unsure + absent[Cause.EXCUSED],
             claims=claims_on(matching_able) if claims else (),
-            roll=roster.worker[top][matching_able].tobytes() if is_called or away is not None else b"",
-            zones=zones_of(matching_able) if len(roster.zones) > 1 else b"",
-            unheard=unheard_of(matches, absent[Cause.SILENCE]),
-            stalled=int(np.count_nonzero(matching_able & stalled)),
-            overdue=int(np.count_nonzero(matching_able & overdue)),
-            held=held_of(matching_able) if has_held else (),
+            roll=roster.worker[: roster.top][matching_able].tobytes() if has_roll else b"",
+            zones=zones if len(roster.zones) > 1 else b"",
+            unheard=unheard if any(unheard) else (),
+            stalled=stalled,
+            overdue=overdue,
+            held=held,
             pools=pools_of(need, matching_able) if need.panel else (),
             away=away or b"",
             is_unnamed=away is None,

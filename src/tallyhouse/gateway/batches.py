@@ -1,7 +1,11 @@
 """Batches of RESULT rows with their blobs. A blob row's word is its index in the list."""
 
+from typing import cast
+
 import numpy as np
 
+from tallyhouse.gateway import _results
+from tallyhouse.gateway.table import Table
 from tallyhouse.values import BLOB
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import RESULT
@@ -9,8 +13,12 @@ from tallyhouse.wire.mesh import RESULT
 Batch = tuple[Column, list[bytes]]
 
 
+def as_batch(rows: bytes, blobs: list[bytes]) -> Batch:
+    return np.frombuffer(rows, RESULT), blobs
+
+
 def join_results(batches: list[Batch]) -> Batch:
-    rows = np.frombuffer(bytearray().join([part.data for part, _ in batches]), RESULT)
+    rows = np.frombuffer(bytearray().join([cast(bytes, part) for part, _ in batches]), RESULT)
     blobs: list[bytes] = []
     at = 0
     for part, more in batches:
@@ -33,4 +41,11 @@ def take_results(batch: Batch, picked: Column) -> Batch:
 
 def split_results(batch: Batch, mask: Column) -> tuple[Batch, Batch]:
     """The rows that the mask picks, and the rest."""
-    return take_results(batch, np.flatnonzero(mask)), take_results(batch, np.flatnonzero(~mask))
+    rest, picked = _results.split(*batch, mask, 2)
+    return as_batch(*picked), as_batch(*rest)
+
+
+def of_present_workers(batch: Batch, table: Table) -> Batch:
+    """A worker that has gone took its name with it, and sends its results again by itself."""
+    absent = _results.find_absent(table, batch[0])
+    return as_batch(*_results.split(*batch, absent, 1)[0]) if absent else batch
