@@ -33,9 +33,9 @@ def receipt_before_the_sync(propose, leader, clock):
 
 
 @bug(RaftLeader, "_commit", BRISK.but("isolate"), "promise [12]")
-def seal_by_a_deposed_leader(commit, leader):
+def seal_by_a_deposed_leader(commit, leader, *arguments):
     """Once it has begun, it takes its own disk for a majority."""
-    commit(leader)
+    commit(leader, *arguments)
     if leader.serving:
         leader._log.commit = max(leader._log.commit, leader._log.synced)
 
