@@ -156,10 +156,10 @@ static int set_aside(RoundResults *sheet, unsigned seat, SeatOutcome cell) {
 }
 
 static int fill_cells(RoundResults *sheet, const Run *run) {
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
+        fetch_ahead(sheet, row->seat, row->worker);
     if (own_cells(sheet) < 0)
         return -1;
-    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
-        __builtin_prefetch(cells_of(sheet) + row->seat, 1);
     for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++) {
         if (row->seat >= sheet->fanout) {
             PyErr_SetString(PyExc_ValueError, "a logged seat is past the fan-out");

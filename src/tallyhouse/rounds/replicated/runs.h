@@ -77,6 +77,15 @@ static inline uint64_t filter_bits(uint64_t worker) {
     return one << (hash & 63) | one << (hash >> 6 & 63) | one << (hash >> 12 & 63) | one << (hash >> 18 & 63);
 }
 
+/* What one result reads and writes. An entry's are spread over many rounds, and seldom in any cache.
+ * Unless it is inlined first, GCC finds that it has no effect and drops the call. */
+__attribute__((always_inline)) static inline void fetch_ahead(const RoundResults *sheet, uint32_t seat, uint64_t worker) {
+    if (seat < sheet->fanout)
+        __builtin_prefetch(cells_of(sheet) + seat);
+    if (sheet->counted)
+        __builtin_prefetch(filter_word(sheet, worker));
+}
+
 /* A borrowed value. NULL means that there is none, or that an exception is set. */
 static inline PyObject *lookup(PyObject *dict, uint64_t key, PyTypeObject *type) {
     PyObject *boxed = PyLong_FromUnsignedLongLong(key);

@@ -97,12 +97,8 @@ static void check_seats(Batch *batch, const RoundResults *sheet, uint32_t goes, 
     Good good = {0};
     uint8_t seen[MAX_SEATS / 8 + 1];
     memset(seen, 0, sheet->fanout / 8 + 1);
-    for (Item *item = items; item < items + count; item++) {
-        if (item->result->seat < sheet->fanout)
-            __builtin_prefetch(cells_of(sheet) + item->result->seat);
-        if (sheet->counted)
-            __builtin_prefetch(filter_word(sheet, item->result->worker));
-    }
+    for (Item *item = items; item < items + count; item++)
+        fetch_ahead(sheet, item->result->seat, item->result->worker);
     for (Item *item = items; item < items + count && !PyErr_Occurred(); item++) {
         uint32_t seat = item->result->seat, outcome, told;
         if (seat >= sheet->fanout) {
@@ -153,7 +149,7 @@ static bool may_have_counted(RoundResults *sheet, const Item *items, size_t coun
 /* A worker counts once for an origin, however many of its seats it was offered. If every seat must be looked at,
  * `may_be_here` lets nearly all be passed over by a branch that the processor predicts. */
 static void check_workers(RoundResults *sheet, Item *items, size_t count) {
-    int bits = 8;
+    int bits = 3;
     while ((size_t)1 << bits < 8 * count)
         bits++;
     Item **table = PyMem_Calloc((size_t)1 << bits, sizeof(Item *));
@@ -161,7 +157,7 @@ static void check_workers(RoundResults *sheet, Item *items, size_t count) {
         PyErr_NoMemory();
         return;
     }
-    bool any = false, may_be_here[1 << FILTER_BITS] = {0};
+    bool any = false;
     for (Item *item = items; item < items + count; item++) {
         if (!would_count(item))
             continue;
@@ -169,15 +165,19 @@ static void check_workers(RoundResults *sheet, Item *items, size_t count) {
         if (*place)
             *item->outcome = AGAIN;
         else
-            *place = item, any = may_be_here[hash_of(item->result->worker, FILTER_BITS)] = true;
+            *place = item, any = true;
     }
-    any = any && may_have_counted(sheet, items, count);
-    for (const SeatOutcome *cell = cells_of(sheet); any && cell < cells_of(sheet) + sheet->fanout; cell++) {
-        if (!may_be_here[hash_of(cell->worker, FILTER_BITS)])
-            continue;
-        Item *item = *place_of(table, bits, cell->worker);
-        if (item && is_receipt(cell->outcome))
-            *item->outcome = SECOND_SEAT;
+    if (any && may_have_counted(sheet, items, count)) {
+        bool may_be_here[1 << FILTER_BITS] = {0};
+        for (Item *item = items; item < items + count; item++)
+            may_be_here[hash_of(item->result->worker, FILTER_BITS)] = true;
+        for (const SeatOutcome *cell = cells_of(sheet); cell < cells_of(sheet) + sheet->fanout; cell++) {
+            if (!may_be_here[hash_of(cell->worker, FILTER_BITS)])
+                continue;
+            Item *item = *place_of(table, bits, cell->worker);
+            if (item && is_receipt(cell->outcome))
+                *item->outcome = SECOND_SEAT;
+        }
     }
     PyMem_Free(table);
 }
