@@ -6,6 +6,7 @@ here, raw and unlogged, until a step has time for its job, or its round's seal i
 
 from collections import Counter
 from collections.abc import Generator
+from functools import lru_cache
 
 from tallyhouse import limits
 from tallyhouse.aggregates.credentials import LEADER_CONTEXT_CHARS, without_credentials
@@ -94,5 +95,10 @@ def _text_of(round_: Round, code: int, blob: bytes) -> str:
 
 def end_of_error(blob: bytes) -> str:
     """A worker in another language may send any length, and may leave credentials in."""
-    before = blob[-limits.ERROR_BYTES - LEADER_CONTEXT_CHARS : -limits.ERROR_BYTES].decode(errors="replace")
+    return _searched(blob[-limits.ERROR_BYTES - LEADER_CONTEXT_CHARS :])
+
+
+@lru_cache(maxsize=64)  # a fleet's workers mostly fail alike
+def _searched(blob: bytes) -> str:
+    before = blob[: -limits.ERROR_BYTES].decode(errors="replace")
     return without_credentials(before + blob[-limits.ERROR_BYTES :].decode(errors="replace"), len(before))
