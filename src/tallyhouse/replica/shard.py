@@ -467,9 +467,9 @@ class ShardApp(App):
         while True:
             await next_beat(STRAIN_S)
             if self.service.leader and not self.replica.host.slack_s:
-                strain.measure()
-                seats = self.service.machine.open_specs.seats
-                self._surroundings.stretch = strain.stretch if seats < SMALL_SEATS else 1.0
+                if is_small := self.service.machine.open_specs.seats < SMALL_SEATS:
+                    strain.measure()
+                self._surroundings.stretch = strain.stretch if is_small else 1.0
 
     def _silent_s(self, node: str) -> float:
         heard = (link.heard for link in self.replica.links if link.greeting.node == node)
