@@ -1,7 +1,6 @@
 """Which gateways are dealt a round when the fleet is behind relays."""
 
 from collections import Counter
-from random import Random
 
 import pytest
 
@@ -25,8 +24,7 @@ def fleet(relayed=WORKERS, relays=75):
 
 
 def homes(sessions, seats=SEATS):
-    random = Random(0)
-    return [[each.name for each in home(sessions, NEED, seats, "b", random)] for _ in range(1000)]
+    return [[each.name for each in home(sessions, NEED, seats, "b", turn)] for turn in range(1000)]
 
 
 def test_a_round_goes_to_few_gateways_on_the_leaders_node_and_each_gets_its_share():

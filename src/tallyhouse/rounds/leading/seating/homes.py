@@ -12,7 +12,6 @@ Workers' loads stay even when shards' are not, since a node that is busier than 
 """
 
 from collections import defaultdict
-from random import Random
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.presence.gateways import Session
@@ -24,10 +23,11 @@ RELAYED_SHARE = 0.75  # so that losing the direct ones with their node leaves a 
 UNEVEN = 1.25  # times the fleet's tasks for each worker, that the leader's own node may have
 
 
-def home(sessions: list[Session], need: Need, seats: int, own_node: str, rng: Random) -> list[Session]:
-    """The gateways that should have these seats, or none if they are to be spread."""
+def home(sessions: list[Session], need: Need, seats: int, own_node: str, turn: int) -> list[Session]:
+    """The gateways that should have these seats, or none if they are to be spread. They take turns."""
     gateways = _pick_node(sessions, need, seats, own_node)
-    rng.shuffle(gateways)
+    first = turn % max(1, len(gateways))
+    gateways = gateways[first:] + gateways[:first]
     some = (gateways[:count] for count in range(1, len(gateways)))
     return next((each for each in some if _can_take(each, need, seats)), gateways)
 

@@ -12,11 +12,11 @@ A seat whose worker is still awaited counts as silent here if waiting would leav
 less than a task takes, and a grace in case that one is lost too.
 """
 
+import itertools
 import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate
 from typing import NamedTuple
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec, Need
@@ -46,7 +46,7 @@ from tallyhouse.rounds.replicated.state import UNDECIDED, Round
 from tallyhouse.timers import grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.mesh import FillSeats, Terms, job_of
+from tallyhouse.wire.mesh import QUIET_SEATS, FillSeats, Terms, job_of
 
 FLOOR_MARGIN = 1.03
 PATIENCE_SHARE = 0.2  # of its deadline, for which a submitted input's seats wait behind higher priorities
@@ -69,9 +69,10 @@ class Workers(NamedTuple):
 
 @dataclass(slots=True)
 class _Deal:
-    """How a new round's seats were shared out. Its job's next rounds may follow it."""
+    """How a new round's seats were shared out. The entry's next rounds may follow it."""
 
-    purpose: tuple[int, Bitmap]  # the job and the seats
+    job: int | None  # whose rounds may, or any job's if it was wide and had a home, with workers to spare
+    seats: Bitmap
     counts: list[tuple[Session, int]]
     repeats: int = DEAL_REPEATS
     waits: bool = False  # they went to a gateway with no idle worker
@@ -94,6 +95,7 @@ class Offers:
         self._withdrawn: dict[Need, int] = {}  # seats lately, by need
         self._withdrawn_since = -math.inf
         self._last_deals: dict[Need, _Deal] = {}  # of the rounds that this entry opened
+        self._turns = itertools.count()  # for homes
 
     def forget_deals(self) -> None:
         """Call it before and after dealing the rounds that one entry opened."""
@@ -182,7 +184,7 @@ class Offers:
         if (last := self._last_deals.get(need)) and last.counts is shares:
             room = [last.repeats if last.waits else each.rounds_of_room(need, n) - 1 for each, n in shares]
             meta, inputs = rounds[0].asked.meta, [each.asked for each in rounds[: last.repeats + 1]]
-            totals = accumulate([len(each.input) for each in inputs])
+            totals = itertools.accumulate([len(each.input) for each in inputs])
             fit = [
                 total <= DEAL_BYTES and each.meta == meta for each, total in zip(inputs, totals, strict=True)
             ]
@@ -225,9 +227,11 @@ class Offers:
         return orders
 
     def _follow_last_deal(self, open_round: Seating, seats: Bitmap) -> list[tuple[Session, int]]:
-        """The shares of the job's previous round, if they suit this one and idle workers can take them."""
+        """The shares of the previous round, if they suit this one and idle workers can take them."""
         last = self._last_deals.get(open_round.need)
-        if not last or not last.repeats or last.purpose != (job_of(open_round.round.key), seats):
+        if not (
+            last and last.repeats and last.seats == seats and last.job in (None, job_of(open_round.round.key))
+        ):
             return []
         size = open_round.round.input_bytes
         for session, count in last.counts:
@@ -253,11 +257,11 @@ class Offers:
             waits = whole.idle_workers(need) < wanted
             repeats = min(repeats, whole.offers(need).able // wanted - 1)
             self._last_deals[need] = _Deal(
-                (job_of(open_round.round.key), seats), [(whole, wanted)], repeats, waits
+                job_of(open_round.round.key), seats, [(whole, wanted)], repeats, waits
             )
             return self._last_deals[need].counts
         place, node = self._surroundings.place, self._surroundings.node
-        homely = home(sessions, need, wanted, node, self._rng)
+        homely = home(sessions, need, wanted, node, next(self._turns))
         nearby = set(homely or preferred(sessions, need, wanted, place))
         idle = [self._idle(open_round, session) if session in nearby else 0 for session in sessions]
         counts = deal_by_node(sessions, idle, wanted, self._rng)
@@ -274,7 +278,8 @@ class Offers:
             counts = [sum(both) for both in zip(counts, deal(spare, rest, self._rng), strict=True)]
         shares = [(session, count) for session, count in zip(sessions, counts, strict=True) if count]
         if not rest and seats == table.seats:
-            self._last_deals[need] = _Deal((job_of(open_round.round.key), seats), shares, repeats)
+            job = None if homely and wanted > QUIET_SEATS else job_of(open_round.round.key)
+            self._last_deals[need] = _Deal(job, seats, shares, repeats)
         return shares
 
     def withdraw(self, open_round: Seating, clock: float) -> None:
