@@ -158,9 +158,11 @@ class SeatTable:
     def settle(self, outcome: int, seats: Bitmap) -> None:
         """Results for these seats have just been given this outcome."""
         self._record(outcome, seats)
+        if outcome < FIRST_CODE:
+            return
         if outcome == Code.SECOND_SEAT:
             self.attempts.hand_back(seats)
-        elif FIRST_CODE <= outcome <= LAST_FAILURE:
+        elif outcome <= LAST_FAILURE:
             self.attempts.reach(seats)
             self._end(seats)
 
@@ -179,7 +181,12 @@ class SeatTable:
 
     def unplaced(self, seats: Bitmap) -> Bitmap:
         """Those of these seats whose workers' zones the gateways' offers do not settle."""
-        return seats & (self.attempts.redealt | ~self.attempts.sent)
+        attempts = self.attempts
+        return (
+            seats & (attempts.redealt | ~attempts.sent)
+            if attempts.redealt or attempts.sent != self.seats
+            else 0
+        )
 
     def place_all(self, seats: Bitmap, are_fresh: bool, zone: str) -> None:
         """Workers in this zone have answered these seats. A fresh seat's zone is final."""
@@ -350,6 +357,10 @@ class SeatTable:
         return self._all_shares().queued
 
     @property
+    def are_all_sent(self) -> bool:
+        return self.attempts.sent == self.seats and not self.queued
+
+    @property
     def blocked(self) -> Bitmap:
         """Seats that gateways have tried on every free worker."""
         return self._all_shares().waiting
@@ -401,15 +412,19 @@ class SeatTable:
 
     def zones(self) -> dict[str, Bitmap]:
         """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
-        held: dict[str, Bitmap] = {}
         reported: dict[str, Bitmap] = {}
+        placed = contested = 0
         for share in self.shares.values():
             for zone, packed in share.zones.items():
-                seats = unpack(packed)
-                held[zone] = held.get(zone, 0) | seats & share.running
-                reported[zone] = reported.get(zone, 0) | seats
-        if len(reported) <= 1 and not self._zones:  # no seat has two to choose from
-            return {zone: seats for zone, seats in reported.items() if seats}
+                if seats := unpack(packed):
+                    reported[zone] = reported[zone] | seats if zone in reported else seats
+                    placed, contested = placed | seats, contested or placed & seats
+        if not (contested or self._zones):  # no seat has two to choose from
+            return reported
+        held: dict[str, Bitmap] = {}
+        for share in self.shares.values():
+            for zone, packed in share.zones.items():
+                held[zone] = held.get(zone, 0) | unpack(packed) & share.running
         final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
         zones: dict[str, Bitmap] = {}
         placed = 0
