@@ -15,6 +15,7 @@ from tallyhouse.replica.forwarding import Forwarder
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     LEAD_BEAT_S,
@@ -70,9 +71,13 @@ class Routes:
         self._serials = itertools.count()
 
     def opened(self, link: Link) -> None:
+        """A greeting shows only that a link works one way, so it replaces no route that works both."""
         if link.greeting.role == "gateway":
-            self._direct[_name(link)] = link
-            self._switch(_name(link), link)
+            self._direct[name := _name(link)] = link
+            if self._is_bridged(name):
+                self._routes[name].probing = None
+            else:
+                self._switch(name, link)
             self._forwarder.announce()
 
     def closed(self, link: Link) -> None:
@@ -165,6 +170,12 @@ class Routes:
         """On its own link any bytes count, or a long report would pass for silence."""
         route = self._routes[name]
         return route.via.heard if route.via and route.via is self._direct.get(name) else route.heard
+
+    def _is_bridged(self, name: Name) -> bool:
+        route, leader = self._routes.get(name), self._shard.leader
+        if not (leader and route and route.via in self._reach):
+            return False
+        return monotonic() - route.heard < GATEWAY_SILENT_S and not leader.sessions[name].lost
 
     def _is_probed(self, name: Name, now: float) -> bool:
         probing = self._routes[name].probing
