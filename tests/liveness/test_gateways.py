@@ -97,29 +97,52 @@ def test_a_census_of_a_settled_fleet_names_no_worker_but_to_a_new_link():
     assert len(encode(census)) <= len(encode(whole)) - 8 * WORKERS
 
 
-def test_a_gateway_whose_steps_are_slow_sends_a_census_after_each(monkeypatch):
-    """With a census for every third step, it was taken for frozen while it still served its workers."""
+def pumped(monkeypatch, step_s, stall_s=0.0):
+    """When a gateway's steps began, and when it sent each census."""
     now, steps, censuses = [100.0], [], []
 
     def step():
         if len(steps) == 5:
             raise StopAsyncIteration
         steps.append(now[0])
-        now[0] += 0.8
+        now[0] += step_s
         return steps[-1], 100
+
+    async def rest(_):
+        now[0] += stall_s
+        return True
 
     class Link:
         send = staticmethod(lambda census: censuses.append(census.stamp))
 
     gateway = object.__new__(server.Server)
     gateway.core, gateway._step, gateway._siblings = Bench().gateway, step, 1
-    gateway.sockets = SimpleNamespace(busy=False)
+    gateway._rest = rest
     gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, patience=SimpleNamespace(is_starved=True))
     gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
     monkeypatch.setattr(server, "monotonic", lambda: now[0])
     with pytest.raises(StopAsyncIteration):
         asyncio.run(gateway.pump())
+    return steps, censuses
+
+
+def test_a_gateway_whose_steps_are_slow_sends_a_census_after_each(monkeypatch):
+    """With a census for every third step, it was taken for frozen while it still served its workers."""
+    steps, censuses = pumped(monkeypatch, 0.8)
     assert censuses == [began + 0.8 for began in steps]
+
+
+def test_a_gateway_says_that_it_is_back_before_it_catches_up(monkeypatch):
+    """Its workers ran out of time during that step, and the count was low where it should be unknown."""
+    steps, censuses = pumped(monkeypatch, 0.2, stall_s=1.3)
+    assert set(censuses) >= {*steps[1:], *(began + 0.2 for began in steps)}
+
+
+def test_a_census_with_no_news_makes_the_count_unknown_where_it_would_be_low():
+    counted = Counted()
+    counted.stall(1.3)
+    counted._count.hear("link", ("a", 0), counted.bench.gateway.census(counted.now), counted.now)
+    assert set(counted.stall(0.7)) == {WORKERS, None}
 
 
 def test_a_worker_that_was_sent_away_still_counts_for_its_handler_and_is_forgotten_later():

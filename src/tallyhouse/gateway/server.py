@@ -18,6 +18,7 @@ from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.crowding import MORE_GATEWAYS, Crowding
 from tallyhouse.gateway.presence.rebalancer import EMPTY_S
 from tallyhouse.gateway.results import ResultQueue
+from tallyhouse.liveness.listing import LATE_S
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
 from tallyhouse.patience import STALL_S
@@ -60,8 +61,11 @@ class Server:
     async def pump(self) -> None:
         loop = asyncio.get_running_loop()
         while True:
+            if LATE_S < monotonic() - self._census_at < GATEWAY_SILENT_S:
+                self._send_census()  # catching up takes long, and the count must not take us for frozen
             began, reads = self._step()
             if monotonic() >= self._census_at - EARLY_S:
+                self._census_at = next_multiple(CENSUS_S, monotonic())
                 self._send_census()
             if await self._rest(began):
                 continue
@@ -161,9 +165,7 @@ class Server:
 
     def _send_census(self) -> None:
         """From the pump, since a timer of its own would wait several steps of a starved gateway."""
-        now = monotonic()
-        self._census_at = next_multiple(CENSUS_S, now)
-        census = self.core.census(now)
+        census = self.core.census(monotonic())
         census.siblings, census.is_starved = self._siblings, self.mesh.patience.is_starved
         links = [link for (group, _), link in self.mesh.links.items() if group == CATALOG]
         for link in links:
