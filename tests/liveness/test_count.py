@@ -251,6 +251,14 @@ def test_the_count_is_known_as_soon_as_a_relay_has_caught_up():
     assert replica.read().live.count == 2
 
 
+def test_a_link_that_its_relay_has_left_casts_no_doubt_on_a_death_at_the_next():
+    replica, left = Replica(), census([], unjudged=packed([1, 2]))
+    assert replica.run(1, {A: left, B: census([1, 2])})[-1] == 2
+    assert replica.run(0.5, {A: left, B: census([1])})[-1] == 1
+    replica.run(0.5, {A: census([1, 2]), B: census([])})
+    assert replica.run(0.5, {A: left, B: census([])})[-1] is None
+
+
 @pytest.mark.parametrize(("unjudged", "count"), [(10, 1000), (11, None)])
 def test_a_relay_that_is_behind_makes_the_count_unknown_if_it_has_over_a_hundredth(unjudged, count):
     sent = census(range(1, 1001), unjudged=packed(range(2000, 2000 + unjudged)))

@@ -84,7 +84,7 @@ class _Sorting:
         if listing.census.quiet:
             counts |= self._add_each(self.settled, *listing.quiet(), suspects)
         if listing.census.unjudged and (is_behind or listing.is_fresh(self._now)):
-            self.doubted.ids.update(listing.unjudged())
+            self.doubted.ids |= listing.unjudged() - listing.moved_on
             self.behind.add(listing.gateway)
         if counts:
             self.counted.append(listing)
@@ -152,6 +152,8 @@ class LiveCount:
             self._merged = None
         listing = self._listings[link]
         listing.hear(census, now)
+        if census.unjudged or listing.moved_on:
+            self._note_moves(listing, now)
         self._heard_at[gateway[0]] = now
         self._hearsay.hear((node, listing.looked - age) for node, age in census.heard_of.items())
         self._rumoured = {
@@ -228,6 +230,12 @@ class LiveCount:
             if node not in slow:
                 nodes.setdefault(node, []).append(listing.size)
         return nodes
+
+    def _note_moves(self, listing: Listing, now: float) -> None:
+        """A link that its relay has left seems only behind. The next gateway judges its workers."""
+        others = (each for each in self._fresh(now).values() if each.gateway != listing.gateway)
+        rolls, unjudged = {roll for each in others for roll, _ in each.rolls()}, listing.unjudged()
+        listing.moved_on = listing.moved_on & unjudged | self._rolls.find(unjudged, rolls)
 
     def _fresh(self, now: float) -> dict[Gateway, Listing]:
         """The latest listing of each gateway that keeps up."""

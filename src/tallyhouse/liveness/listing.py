@@ -38,6 +38,7 @@ class Listing:
         self._direct, self._relayed = Roll(), Roll()
         self._kinds: dict[object, KindRoll] = {}  # by handlers and tags
         self.census, self._sent, self._arrived = first, opened, opened
+        self.moved_on: set[int] = set()  # of the workers that it cannot judge, those since heard elsewhere
         self._late_at = -math.inf
         self._has_flowed = False  # a census has come at the gateway's own pace, and so was in no backlog
 
@@ -107,9 +108,8 @@ class Listing:
         rows = rows[rows["due_in"] > due_after - self._sent]
         return rows["worker"], self._sent - rows["age"].astype(float)
 
-    def unjudged(self) -> list[int]:
-        workers: list[int] = np.frombuffer(self.census.unjudged, WORKER_ID).tolist()
-        return workers
+    def unjudged(self) -> set[int]:
+        return set(np.frombuffer(self.census.unjudged, WORKER_ID).tolist())
 
 
 def check_census(census: LiveWorkers) -> None:

@@ -38,6 +38,10 @@ class Rolls:
     def size(self, roll: Roll) -> int:
         return len(self._members.get(roll, ()))
 
+    def find(self, workers: Set[int], rolls: Set[Roll]) -> set[int]:
+        """Those of these workers that are on any of these rolls."""
+        return {worker for roll in rolls for worker in self._members[roll] & workers}
+
     def count(self, rolls: Set[Roll], others: Set[int]) -> int:
         """The workers that are on any of these rolls or among the others, each once."""
         return sum(size for _, size in self.groups(rolls, others))
