@@ -138,6 +138,7 @@ def test_a_worker_counted_for_two_seats(history, truth):
     [
         (Code.TOO_OLD, "a refused result is in a seal"),
         (Code.TOO_OLD, "a refusal gave a reason that was not so"),
+        (Code.HANDLER_ERROR, "a refusal gave a reason that was not so"),
         (Code.UNKNOWN, "an outcome was forgotten too soon"),
         (ROUND + 1, "a receipt names a round that does not hold the result"),
     ],
@@ -145,6 +146,15 @@ def test_a_worker_counted_for_two_seats(history, truth):
 def test_a_false_outcome(history, truth, outcome, rule):
     history.tasks["outcome"][first_task(history, history.tasks["outcome"] == ROUND)] = outcome
     assert rule in broken(history, truth)
+
+
+@pytest.mark.parametrize("is_the_same_worker", [True, False])
+def test_a_second_run_of_a_failed_seat_that_is_told_of_the_failure(history, truth, is_the_same_worker):
+    tasks = history.tasks
+    again = tasks[(tasks["flags"] == records.FAILED) & (tasks["outcome"] == Code.HANDLER_ERROR)][:1].copy()
+    again["flags"], again["worker"] = 0, (again["worker"] + (not is_the_same_worker)) % 100
+    history.tasks = np.concatenate([tasks, again])
+    assert ("a refusal gave a reason that was not so" in broken(history, truth)) != is_the_same_worker
 
 
 def test_a_resend_with_another_outcome(history, truth):

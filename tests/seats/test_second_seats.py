@@ -3,7 +3,7 @@
 import pytest
 
 from tallyhouse.model.outcome import Code
-from tests.seats.bench import Bench, counts
+from tests.seats.bench import FAIL, Bench, counts
 
 
 def answered_and_moved():
@@ -141,3 +141,24 @@ def test_a_seat_of_one_attempt_that_is_given_up_after_it_started_is_never_run_ag
     [second] = bench.hire("b", work_s=0)
     bench.run(11)
     assert (second.tasks, [seal.fresh for seal in bench.seals]) == ([], [0])
+
+
+def test_a_worker_that_is_given_its_own_failed_seat_again_is_told_the_same():
+    """With a short deadline, its new gateway does not wait to hear that it has had a seat."""
+    bench = Bench(fanout=1, deadline=2, version="*")
+    bench.job(2, fanout=1)
+    [busy] = bench.hire("c", slots=1)
+    bench.submit(job=2)
+    [mover] = bench.hire("a", work_s=0, value=FAIL)
+    bench.submit()
+    mover.value = 1
+    bench.nodes["c"].lag()
+    mover.hang_up()
+    mover.connect("c")
+    bench.run(0.1)
+    bench.nodes["c"].recover()
+    bench.run(0.3)
+    assert [task.outcome for task in mover.tasks] == [Code.HANDLER_ERROR] * 2
+    busy.work_s = 0
+    bench.run(0.3)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 1}] * 2

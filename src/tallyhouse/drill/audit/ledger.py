@@ -127,8 +127,10 @@ class Ledger:
     def _unjust_refusals(self, some_round_was_full: bool) -> Mask:
         tasks, policy = self.tasks, self.job.kind.late
         sealed = tasks["answered"] >= self.schedule.earliest[self.origin] - CLOCK_S
+        # A worker that runs a seat twice makes one contribution, which keeps its first outcome.
+        contributions = name_keys(seat_keys(tasks), self.truth.ids[tasks["worker"]])
         just = {
-            Code.HANDLER_ERROR: self.failed,
+            Code.HANDLER_ERROR: np.isin(contributions, contributions[self.failed & self.sent]),
             Code.ROUND_FULL: self.job.kind.value_bytes * self.job.fanout > 1 << 20,
             Code.TOO_LARGE: self.job.kind.value_bytes > 1 << 18,
             Code.TOO_OLD: self._past_deadline(tasks, "answered") > LATE_WINDOW_S - CLOCK_S,
