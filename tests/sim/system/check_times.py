@@ -168,7 +168,8 @@ def _awaiting_workers(seen, fleet, plan, number):
     earlier = [seen.seal(plan.id, each) for each in range(1, number) if (plan.id, each) in seen.seals]
     open_until = max(map(seen.sealed_at, earlier), default=0.0) if len(earlier) == number - 1 else math.inf
     reasons, grace_s = [], min(plan.patience_s, WAY_BACK_S)
-    losses = [(t.start, t.end + grace_s, "awaited") for t in seen.trouble if t.harm != "replica"]
+    upsets = [span for t in seen.trouble if t.harm != "replica" for span in unsettled_by(t, 0.0)]
+    losses = [(start, end + grace_s, "awaited") for start, end in upsets]
     losses += [(at, at + grace_s, "awaited") for at in seen.elections]  # it cannot tell whom those hide
     for tag, fanout in (plan.spec.panel or {None: max(plan.fanouts)}).items():
         workers = fleet.matching(plan, plan.spec.version or ANY_VERSION, tag)

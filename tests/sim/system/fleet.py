@@ -42,8 +42,12 @@ class Fleet:
         """When all of its slots were taken, and an open round had one or was waiting for one."""
         seen, slots = self._seen, self._seen.workers[worker].slots
         wanted = [(seen.started_at(seal), task.issued_at) for task, seal in self._tasks(worker) if seal]
-        unserved = [seal for round_ in seen.seals if (seal := seen.seal(*round_)).waiting]
-        wanted += [(seen.started_at(seal), seen.sealed_at(seal)) for seal in unserved]
+        seated = {task.work[:2] for task, _ in self._tasks(worker) if self._is_counted(task)}
+        wanted += [
+            (seen.started_at(seal), seen.sealed_at(seal))
+            for round_ in seen.seals.keys() - seated
+            if (seal := seen.seal(*round_)).waiting and worker in self._of_version(seal)
+        ]
         return intervals.where(
             lambda held: len(held) - ("wanted" in held) >= slots and ("open" in held or "wanted" in held),
             self._slots_in_use(worker) + [(*span, "wanted") for span in intervals.union(wanted)],
@@ -62,6 +66,10 @@ class Fleet:
         unable = intervals.gaps(evidence.audible(worker)) + self.maybe_benched(worker, plan)
         spans = [(start + SETTLE_S, end, "able") for start, end in intervals.gaps(unable)]
         return spans + [(*span, "awaited") for span in evidence.waits(worker, plan)]
+
+    def _of_version(self, seal):
+        plan = self._seen.jobs[seal.job_id]
+        return self.matching(plan, plan.spec.version or seal.version)
 
     def _slots_in_use(self, worker):
         """(start, end, "open" or "late"). A result that is still leaving the worker holds its slot."""

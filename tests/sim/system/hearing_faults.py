@@ -22,6 +22,7 @@ KINDS = (
     "slow_welcome",
     "two_losses",
     "paused_at_a_loss",
+    "lost_with_the_leader",
 )
 SPLITS = "split", "strand"  # for clusters with more nodes than replicas
 WAKING_S = 1.7  # after a short cut, by which every connection has woken
@@ -152,6 +153,18 @@ class HearingFaults:
             self.active += 1
             self._pause_workers([worker], 6.0)
             self.clock.after(self.random.uniform(0, 1.5), strike, self.network.machines[worker.visit.node])
+
+    def fault_lost_with_the_leader(self, _):
+        """A worker stalls for over a grace, and its gateways are killed along with the shard's leader."""
+        worker = self._victims(self._a_few)[0]
+        leaders = [node for node in self.world.nodes if node.leads(1)]
+        if worker.visit and not self.active and self.clock.now > 1.5:
+            self._busy_for(6.0)
+            self._pause_workers([worker], 6.0)
+            self._blink(self.network.machines[worker.visit.node])
+            for node in leaders:
+                node.kill([("replica", 1)])
+                self._lasting(node, node.start, harm="replica")
 
     def fault_unseen_move(self, _):
         """A worker leaves its connection half open, and the gateway that welcomes it then lags."""

@@ -294,13 +294,14 @@ class SealedRound:
         }
         tasks = [one for one in self.assignments if one.work.worker in awaited]
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
+        if self._may_lack_names():
+            seats |= self.open_seats - self._surely_taken()
         return len(seats) + len(awaited)
 
     def _has_cause_for_doubt(self, most_s=math.inf):
         """A fault, an election or a reconnection was so recent that patience had not long run out.
 
         One from before the round cannot have lost any of its tasks, and so is a cause for 3 s at most.
-        But a new leader cannot tell which workers a gateway had that was lost before it led.
         """
         seen, patient_since = self.seen, self.at - min(self.plan.patience_s, most_s) - LIVE_S
         since = max(patient_since, min(self.at - WAY_BACK_S - LIVE_S, seen.started_at(self.seal) - GIVE_UP_S))
@@ -320,10 +321,22 @@ class SealedRound:
         return (
             any(start <= self.at and end >= since for start, end in upsets + moves)
             or any(since <= at <= self.at for at in seen.elections)
-            or any(patient_since <= at <= self.at and self._followed_a_loss(at) for at in seen.elections)
             or self.evidence.may_have_been_deaf(seen.nodes, patient_since - LIVE_S, self.at)
             or not seen.calm(self.at - WAY_BACK_S - ELECTION_S, self.at)
         )
+
+    def _may_lack_names(self):
+        """A new leader may not know which workers a lost gateway had, so any vacant seat may await one."""
+        since = self.at - self.plan.patience_s - LIVE_S
+        return any(since <= at <= self.at and self._followed_a_loss(at) for at in self.seen.elections)
+
+    def _surely_taken(self):
+        """Seats that need no worker, since each that was sent the task acknowledged it."""
+        acknowledged = defaultdict(list)
+        for one in self.assignments:
+            was_heard = self.evidence.heard_between(one.work.worker, one.issued_at, self.at)
+            acknowledged[one.work.seat].append(one.started and was_heard and not self._is_second(one))
+        return {seat for seat, tasks in acknowledged.items() if all(tasks)} - self.failing
 
     def _followed_a_loss(self, at):
         troubles = self.seen.troubles(at - self.plan.patience_s - LIVE_S, at + ELECTION_S)

@@ -24,6 +24,7 @@ from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
 from tallyhouse.rounds.leading.presence import bystanders, gateways
 from tallyhouse.rounds.leading.seating import homes
+from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.wire.mesh import job_of
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport import link
@@ -44,6 +45,7 @@ AS_IF_LARGE = (
     (homes, "LEAST_RELAYS", 2),
     (assignments, "GATHER_ROWS", 4),
 )
+AS_IF_BACKLOGGED = (limits, "QUEUED_INPUTS", 1), (spools, "BLOCK_INPUTS", 2)
 
 here = asyncio.get_running_loop
 
@@ -282,10 +284,11 @@ def _group_listener(where, group, factory, tls, handshake_s):
 
 
 @contextmanager
-def simulated(ticking=False, large=False):
+def simulated(ticking=False, large=False, spooling=False):
     """While this lasts, the product's shells run only inside a Process.
 
     `ticking` makes shards act busy, and `large` makes a small cluster take the paths of a large one.
+    With `spooling`, all but the first of a job's queued inputs wait on disk.
     """
     serials = itertools.count()
 
@@ -327,6 +330,8 @@ def simulated(ticking=False, large=False):
         changes.append((Pacer, "pace", _busy_pace))
     if large:
         changes += AS_IF_LARGE
+    if spooling:
+        changes += AS_IF_BACKLOGGED
     for name, module in sys.modules.items():
         if name.startswith(SHELLS):
             changes += [(module, *change) for change in _stand_ins(module)]

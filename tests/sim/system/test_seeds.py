@@ -8,6 +8,7 @@ import pytest
 from tallyhouse.rounds.leading.pace import Pacer
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.leading.seating import offers
+from tallyhouse.rounds.replicated.spooling import spools
 from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
 
@@ -88,6 +89,13 @@ def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
     )
     simulate(3, workload=crowd, only=["duplicates"])  # every fourth seed's shards act as if busy
     assert used == {"homes", "bystanders", "ticks"}
+
+
+def test_every_fifth_seed_has_inputs_wait_on_disk(monkeypatch):
+    spooled = []
+    monkeypatch.setattr(spools, "check_room", lambda job, size: spooled.append(job))
+    simulate(1, workload=WORKLOADS["whole"]._replace(slots=(1,), faults_s=2.0), only=["failover"])
+    assert spooled
 
 
 def test_a_seed_replays_exactly_in_another_process():

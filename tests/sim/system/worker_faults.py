@@ -71,6 +71,9 @@ class WorkerFaults:
     def fault_holders_die(self, _):
         self._end_holders(self._kill_worker, self.random.randint(1, 4))
 
+    def fault_holders_hang_up(self, _):
+        self._end_holders(lambda worker: worker.die(resets=True), 1)
+
     def _end_holders(self, end, times, seat=None):
         """Each worker that gets one seat is preempted soon after, and another starts in its place."""
         if times and not self.world.closing and (found := self._a_holder(seat)):

@@ -166,8 +166,9 @@ def simulate(seed, verbose=False, only=(), workload=None, mix=None, trace=None):
     `workload` is one or its name. `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a
     job's id and a round's number.
     """
+    is_large = workload_of(Random(seed), workload).is_large or seed % 3 == 2
     with (
-        simulated(ticking=seed % 4 == 3, large=workload_of(Random(seed), workload).is_large or seed % 3 == 2),
+        simulated(ticking=seed % 4 == 3, large=is_large, spooling=seed % 5 == 1),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
         world = World(seed, Path(folder), verbose, workload)

@@ -8,7 +8,9 @@ from unittest.mock import patch
 
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.rounds.leading import leader
+from tallyhouse.rounds.leading.presence.bystanders import Bystanders
 from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.outlook import Outlook
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.returners import Returners
 from tallyhouse.rounds.leading.seating.seat_table import SeatTable, Witness
@@ -40,6 +42,15 @@ def no_timely_result_is_late(seen):
                 yield f"an answered seat of round {work.origin} {LEFT}"
 
 
+def no_newcomer_is_passed_over(seen):
+    for seal in [seal for seal in seals(seen) if seal.unoffered]:
+        at, tasks = seen.sealed_at(seal), seen.assignments.get((seal.job_id, seal.round), [])
+        for worker in seen.visits.keys() - {task.work.worker for task in tasks}:
+            is_well = all(span.start > at for span in seen.absences[worker])
+            if is_well and not seal.owed and any(v.start + 0.08 < at < v.end for v in seen.visits[worker]):
+                yield f"a seat of round {seal.round} {LEFT} beside {worker}"
+
+
 def rare_reports():
     """As when its steps take seconds, a starved gateway writes to its workers more often than it reports."""
     report, reported_at = Gateway._report, {}
@@ -51,6 +62,11 @@ def rare_reports():
         return report(self, now)
 
     return patch.object(Gateway, "_report", seldom)
+
+
+def slow_recalls():
+    """As when rounds are quicker than a round trip to them, bystanders report only in their own time."""
+    return patch.object(Bystanders, "recall", lambda *_: None)
 
 
 def small_entries():
@@ -180,3 +196,24 @@ def a_workers_end_overtakes_its_result(judge, sessions, read_until, clock):
 )
 def a_starved_gateways_word_is_ignored(*_):
     pass
+
+
+@bug(
+    Outlook,
+    "expects_workers",
+    IDLE.but(
+        "workers_leave",
+        is_large=True,
+        gateways=(2,),
+        workers=(2,),
+        fanout_shares=(1.5,),
+        periods_s=(0.25,),
+        late_policies=("refuse",),
+        fault_gaps_s=(0.5,),
+    )
+    .under(slow_recalls, excused="unknown seats")
+    .expecting(no_newcomer_is_passed_over),
+    LEFT,
+)
+def a_bystander_is_taken_to_have_no_new_worker(expects_workers, outlook, patience):
+    return expects_workers(outlook._replace(has_bystanders=False), patience)

@@ -15,10 +15,12 @@ from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
 from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.missing import Missing
 from tallyhouse.rounds.leading.presence.outages import Outages
 from tallyhouse.rounds.leading.presence.outlook import Outlook
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.presence.splits import Splits
+from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.rounds.leading.seating.roll_call import RollCall
@@ -46,6 +48,7 @@ from tests.sim.system.planted.stories import (
 HELD = "the seats of the living"
 WAITING = "the seats that wait for a worker"
 UNKNOWN = "its unknown seats"
+PATIENT = {"patiences_s": (8.0,), "deadlines_s": (10.0,)}
 
 
 # A worker that stops being heard keeps its seats.
@@ -85,6 +88,12 @@ def a_lagging_relays_workers_are_silent(note_lag, leases, lost_since, now):
 def a_new_leader_awaits_nobody(inherit, table, *arguments):
     inherit(table, *arguments)
     table.waits = Waits(table.waits.patience)
+
+
+@bug(Succession, "settle", PANEL.but("lost_with_the_leader", **PATIENT), HELD)
+def no_gateway_is_ever_lost_with_a_leader(settle, succession, *_):
+    succession.lost_at = -math.inf
+    return False
 
 
 @bug(SeatTable, "evidence", PANEL.but("failover", patiences_s=(0.0,)), HELD)
@@ -202,9 +211,14 @@ def a_task_that_was_never_acknowledged_is_not_dealt_again(hear, table, *argument
     return news
 
 
-@bug(Sessions, "missing", IDLE.but("paused_at_a_loss", patiences_s=(8.0,), deadlines_s=(10.0,)), WAITING)
+@bug(Sessions, "missing", IDLE.but("paused_at_a_loss", **PATIENT), WAITING)
 def a_worker_with_no_seat_gets_only_a_grace(*_):
     return set()
+
+
+@bug(Missing, "inherit", IDLE.but("lost_with_the_leader", **PATIENT), WAITING)
+def a_new_leader_forgets_the_fleets_names(inherit, missing, workers):
+    inherit(missing, b"")
 
 
 @bug(Session, "offers", QUEUE, WAITING)
@@ -251,14 +265,14 @@ def a_drained_worker_is_awaited(end, waits, seats):
     Waits,
     "await_closed",
     PANEL.but(
-        "holders_die",
+        "holders_hang_up",
         deadlines_s=(10.0,),
         patiences_s=(20.0,),
         periods_s=(0.5,),
         late_policies=("refuse",),
         attempts=(1,),
     ),
-    f"{UNKNOWN}|anything to wait for",
+    UNKNOWN,
 )
 def a_closed_connection_gets_the_whole_patience(await_closed, waits, seats, since):
     waits.await_silent(seats, since)

@@ -23,9 +23,7 @@ from tallyhouse.rounds.leading.seating.doubts import Doubts
 from tallyhouse.timers import BEAT_S, RECONNECT_S, grace_s
 from tallyhouse.wire.bitmaps import Bitmap, union
 
-LOGGED_STARTS = (
-    32  # in one patience, at most. Waits that began close together are logged as the last of them.
-)
+LOGGED_STARTS = 32  # in one patience. Waits that began close together are logged as the last of them.
 
 Wait = tuple[float, bool, Bitmap]  # as in `SeatLog.awaited`
 
