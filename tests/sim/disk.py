@@ -40,11 +40,6 @@ class FakeFolder:
             raise OSError(errno.ENOSPC, "No space left on device")
         file[offset : offset + len(data)] = data
 
-    def append_and_mark(self, name, offset, header, body, mark):
-        """The mark is left to its own folder, so that a process can die between the two."""
-        self.write(name, offset, [header, body])
-        return False
-
     def path_of(self, name):
         return name
 

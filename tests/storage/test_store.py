@@ -1,5 +1,6 @@
 import resource
 import shutil
+import threading
 from pathlib import Path
 from random import Random
 
@@ -9,6 +10,7 @@ from tallyhouse.consensus.disk import HardState, Load, Read, Save, Scrub, Write
 from tallyhouse.consensus.membership import Membership
 from tallyhouse.consensus.messages import Entry, Position
 from tallyhouse.storage import record
+from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.storage.store import Store
@@ -26,7 +28,15 @@ def make_store(root, cluster="sample"):
 
 
 def write(store, index, entry, cut=0):
-    return store.perform(Write(STATE, index - 1, min(index - 1, 1), [entry], index - 1, cut))
+    """As a replica does: with an appender, if that will take it."""
+    job, appender = Write(STATE, index - 1, min(index - 1, 1), [entry], index - 1, cut), Appender()
+    if not (isinstance(store._folder, DiskFolder) and store.begin(job, appender)):
+        return store.perform(job)
+    threading.Thread(target=appender.serve).start()
+    try:
+        return store.finish(appender)
+    finally:
+        appender.stop()
 
 
 def fill(store):

@@ -1,4 +1,4 @@
-"""Runs a member on asyncio, with its disk work on two threads so that the loop never waits for a disk."""
+"""Runs a member on asyncio, with its disk work on threads so that the loop never waits for a disk."""
 
 import asyncio
 import fcntl
@@ -7,6 +7,7 @@ import math
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from queue import SimpleQueue
@@ -16,6 +17,7 @@ from tallyhouse.consensus.disk import Job, Read, Result, Write
 from tallyhouse.consensus.member import Member
 from tallyhouse.consensus.messages import Message, Order
 from tallyhouse.consensus.service import MemberStatus, Service
+from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import DiskFolder, MemoryFolder
 from tallyhouse.storage.store import Store
 
@@ -63,6 +65,8 @@ class Host:
             log.info("group %d: the disk may be new or old, so it votes once its peers confirm it", group)
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
         # The member has at most one job of each kind in flight, which bounds these queues.
+        self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
+        self._appender = Appender()
         self._log_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._snapshot_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._ended: asyncio.Future[None] | None = None
@@ -76,12 +80,16 @@ class Host:
         self._ended = self._loop.create_future()
         queues = (self._log_jobs, self._snapshot_jobs)
         threads = [threading.Thread(target=self._work, args=(jobs,), daemon=True) for jobs in queues]
+        threads.append(threading.Thread(target=self._appender.serve, daemon=True))
         for thread in threads:
             thread.start()
+        self._loop.add_reader(self._appender.fileno(), self._guard, self._appended)
         self.poke()
         try:
             await self._ended
         finally:
+            self._loop.remove_reader(self._appender.fileno())
+            self._appender.stop()
             for jobs in queues:
                 jobs.put(None)
             for thread in threads:
@@ -170,10 +178,15 @@ class Host:
         output = self._member.step(time.monotonic())
         for node, message in output.sends:
             self._send(node, message)
+        for job in output.jobs:
+            if isinstance(job, (Write, Read)):
+                self._log_line.append(job)
+                if len(self._log_line) == 1:
+                    self._begin(job)
+            else:
+                self._snapshot_jobs.put(job)
         if not output.is_routine:
             self._after_step()
-        for job in output.jobs:  # last, or the thread would only contend for the interpreter
-            (self._log_jobs if isinstance(job, Write | Read) else self._snapshot_jobs).put(job)
         self._set_timer(self._member.wake_at)
 
     def _set_timer(self, wake_at: float) -> None:
@@ -191,9 +204,20 @@ class Host:
         self._timer, self._timer_at = None, math.inf
         self._step()
 
+    def _begin(self, job: Write | Read) -> None:
+        if self._token or isinstance(job, Read) or not self._store.begin(job, self._appender):
+            self._log_jobs.put(job)
+
+    def _appended(self) -> None:
+        self._finish(self._log_line[0], self._store.finish(self._appender))
+
     def _finish(self, job: Job, result: Result | Exception) -> None:
         if isinstance(result, Exception) and not isinstance(result, OSError):
             raise result
+        if self._log_line and job is self._log_line[0]:
+            self._log_line.popleft()
+            if self._log_line:
+                self._begin(self._log_line[0])
         self._member.finished(job, result, time.monotonic())
         if not self._member.is_waiting:
             self._step()

@@ -1,12 +1,33 @@
-"""The log's usual write, with its mark, in one call.
+"""The log's usual write, with its mark, on a thread that never needs the interpreter."""
 
-From Python they are a dozen calls, which cost a third more CPU: see journal/entry-cost.md.
-"""
+from typing import final
 
-def append_and_mark(
-    path: str, offset: int, header: bytes, body: bytes, mark_path: str, mark: bytes, /
-) -> bool:
-    """Write to a file that exists and sync it, or raise OSError. Only then overwrite the mark's file.
+@final
+class Appender:
+    """It does one write at a time."""
 
-    Returns False, with the mark as it was, unless that file is there, is this user's and has no other name.
-    """
+    def serve(self) -> None:
+        """Do each write that is begun, until `stop`. Call it on a thread of its own."""
+
+    def stop(self) -> None: ...
+    def fileno(self) -> int:
+        """A descriptor that is readable once the write has ended."""
+
+    def begin(
+        self,
+        path: str,
+        offset: int,
+        header: bytes,
+        body: bytes,
+        uncache: bool,
+        mark_path: str,
+        mark: bytes,
+        /,
+    ) -> None:
+        """Write to a file that exists, and sync it. Only then overwrite the mark's file."""
+
+    def finish(self) -> bool:
+        """Wait for the write, and raise its OSError if it failed.
+
+        Returns False, with the mark as it was, unless its file is there, is this user's and has one name.
+        """

@@ -8,8 +8,6 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
 
-from tallyhouse.storage import _append
-
 Buffer = bytes | memoryview
 
 # A write of so much leaves the cache once it is synced, and the next reuses its pages. On a virtual machine,
@@ -27,11 +25,6 @@ class Folder(Protocol):
 
     def write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         """Create the file if need be. The contents are synced on return, but not the name."""
-
-    def append_and_mark(
-        self, name: str, offset: int, header: bytes, body: bytes, mark: tuple[str, bytes]
-    ) -> bool:
-        """As `write`, to a file that exists. Returns whether it then put `mark`'s bytes at its path."""
 
     def path_of(self, name: str) -> str: ...
 
@@ -78,15 +71,6 @@ class DiskFolder:
                 os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         finally:
             os.close(descriptor)
-
-    def append_and_mark(
-        self, name: str, offset: int, header: bytes, body: bytes, mark: tuple[str, bytes]
-    ) -> bool:
-        is_marked = _append.append_and_mark(self._prefix + name, offset, header, body, *mark)
-        if len(body) >= BULK_BYTES:
-            with contextlib.suppress(OSError):  # the write stands
-                self.uncache(name)
-        return is_marked
 
     def path_of(self, name: str) -> str:
         return self._prefix + name

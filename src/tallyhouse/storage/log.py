@@ -20,7 +20,8 @@ import msgspec
 
 from tallyhouse.consensus.disk import Roll, Write
 from tallyhouse.consensus.messages import Entry
-from tallyhouse.storage.folder import Folder
+from tallyhouse.storage._append import Appender
+from tallyhouse.storage.folder import BULK_BYTES, Folder
 from tallyhouse.storage.mark import Mark
 from tallyhouse.storage.record import DamageError, Format, Record, Stamp, is_damage
 
@@ -37,6 +38,15 @@ class Place(NamedTuple):
     segment: str
     offset: int
     size: int
+
+
+class Draft(NamedTuple):
+    write: Write
+    segment: str
+    offset: int
+    header: bytes
+    body: bytes
+    stamp: Stamp
 
 
 @dataclass
@@ -83,7 +93,7 @@ class LogFiles:
         self._places: list[Place] = []
         self._spent: deque[str] = deque()  # segments that were cut and are still on disk, oldest first
         self._number = 0
-        self._torn: tuple[str, int] | None = None  # where a write that failed began
+        self._torn: Draft | None = None  # the record that is being written, or that failed
 
     def open(self) -> Replay:
         """Replay the last unbroken run of segments. Whatever comes before a break is listed as damaged."""
@@ -114,23 +124,31 @@ class LogFiles:
 
     def append(self, write: Write) -> None:
         """Sync the write and then set the mark. After a failure, the next write takes its place."""
-        body = self._encoder.encode(write)
-        header, stamp = self._format.header(self._number + 1, body)
-        last = self._segments[-1] if self._segments else None
-        name, offset = f"{PREFIX}{stamp.number:016d}", 0
-        if last and last.size < self._segment_bytes and not last.spoiled and not isinstance(write, Roll):
-            name, offset = last.name, last.size
-        is_new = not offset
         if self._torn:
-            self._undo(*self._torn)
-        self._torn = name, offset
-        if is_new:
-            self._folder.write(name, offset, [header, body])
+            self._undo(self._torn.segment, self._torn.offset)
+        draft = self._draft(write, self._fits(write))
+        self._folder.write(draft.segment, draft.offset, [draft.header, draft.body])
+        if not draft.offset:
             self._folder.sync()
-        if is_new or not self._folder.append_and_mark(name, offset, header, body, self._mark.file_for(stamp)):
+        self.finish(is_marked=False)
+
+    def begin(self, write: Write, appender: Appender) -> bool:
+        """Start an `append` without waiting, unless it needs more than one write to one file."""
+        if self._torn or not self._fits(write):
+            return False
+        _, segment, offset, header, body, stamp = self._draft(write, fits=True)
+        path, mark = self._folder.path_of(segment), self._mark.file_for(stamp)
+        appender.begin(path, offset, header, body, len(body) >= BULK_BYTES, *mark)
+        return True
+
+    def finish(self, is_marked: bool) -> None:
+        """The record is synced."""
+        assert self._torn
+        write, segment, offset, header, body, stamp = self._torn
+        if not is_marked:
             self._mark.set(stamp)
         self._torn = None
-        self._note(write, name if is_new else None, stamp, len(header) + len(body))
+        self._note(write, None if offset else segment, stamp, len(header) + len(body))
         self._cut(write.cut)
 
     def read(self, first: int, last: int) -> list[Entry]:
@@ -170,6 +188,19 @@ class LogFiles:
         for _ in range(math.ceil(share * len(self._spent))):
             self._folder.remove(self._spent[0])
             self._spent.popleft()
+
+    def _fits(self, write: Write) -> bool:
+        """Whether it goes in the last segment."""
+        if not self._segments or isinstance(write, Roll):
+            return False
+        return self._segments[-1].size < self._segment_bytes and not self._segments[-1].spoiled
+
+    def _draft(self, write: Write, fits: bool) -> Draft:
+        body = self._encoder.encode(write)
+        header, stamp = self._format.header(self._number + 1, body)
+        last = self._segments[-1] if fits else Segment(f"{PREFIX}{stamp.number:016d}", write.prev_index)
+        self._torn = Draft(write, last.name, last.size, header, body, stamp)
+        return self._torn
 
     def _undo(self, name: str, offset: int) -> None:
         if not offset:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tallyhouse.consensus.disk import HardState, Job, Load, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.messages import Position
 from tallyhouse.storage import snapshot as snapshot_file
+from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import Folder
 from tallyhouse.storage.log import SEGMENT_BYTES, LogFiles, Replay
 from tallyhouse.storage.mark import Mark
@@ -76,6 +77,17 @@ class Store:
                     return self._save(job)
                 case Load():
                     return snapshot_file.load(self._folder, self._format)
+        except OSError as error:
+            return error
+        return None
+
+    def begin(self, write: Write, appender: Appender) -> bool:
+        """Whether the appender has taken it, and `finish` is to follow. Any other write is for `perform`."""
+        return self._log.begin(write, appender)
+
+    def finish(self, appender: Appender) -> Result:
+        try:
+            self._log.finish(appender.finish())
         except OSError as error:
             return error
         return None

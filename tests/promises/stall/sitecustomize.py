@@ -4,7 +4,7 @@ import os
 import sys
 import time
 
-from tallyhouse.storage import _append
+from tallyhouse.storage.store import Store
 
 
 def _held(sync, flag):
@@ -20,4 +20,5 @@ def _held(sync, flag):
 if "serve" in sys.orig_argv:
     _flag = os.path.join(sys.orig_argv[-1], "stall")
     os.fsync, os.pwritev = _held(os.fsync, _flag), _held(os.pwritev, _flag)
-    _append.append_and_mark = _held(_append.append_and_mark, _flag)
+    _begin = Store.begin  # the native thread cannot be held, so its writes go the other way
+    Store.begin = lambda *args: not os.path.exists(_flag) and _begin(*args)
