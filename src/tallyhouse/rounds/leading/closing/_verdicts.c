@@ -329,51 +329,94 @@ static void list_blobs(const uint8_t *at, const uint8_t *end, Buffer *blobs) {
     }
 }
 
-/* Lists the reports' results, and makes room for their outcomes. */
-static int list_items(PyObject *reports, Buffer *items, PyObject *replies) {
-    BUFFER(blobs);
+/* Numbers the origins as they first appear. `origins` gets each one's key and count, and `numbers` each result's. */
+static int number_origins(PyObject *reports, Buffer *origins, Buffer *numbers) {
+    size_t count = 0;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
-        PyObject *results, *array, *reply;
+        PyObject *results, *array;
         if (!PyArg_ParseTuple(PyTuple_GET_ITEM(reports, i), "SS", &results, &array))
             return -1;
-        size_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
-        if (append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
-            return -1;
-        const uint8_t *start = (uint8_t *)PyBytes_AS_STRING(array);
-        list_blobs(start, start + PyBytes_GET_SIZE(array), &blobs);
-        Item *item = (Item *)reserve(items, rows * sizeof(Item));
-        items->size += rows * sizeof(Item);
-        for (size_t k = 0; k < rows; k++) {
-            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
-            bool has_blob = result->kind >= KIND_BLOB && result->word < blobs.size / sizeof(Blob);
-            Blob blob = has_blob ? ((Blob *)blobs.data)[result->word] : (Blob){0};
-            item[k] = (Item){result, blob, (uint32_t *)PyBytes_AS_STRING(reply) + k};
+        count += PyBytes_GET_SIZE(results) / sizeof(Result);
+    }
+    int bits = 65 - __builtin_clzll(count | 1);
+    BUFFER(room);
+    uint32_t *table = memset(reserve(&room, sizeof(uint32_t) << bits), 0, sizeof(uint32_t) << bits);
+    uint32_t *number = (uint32_t *)reserve(numbers, count * sizeof(uint32_t));
+    numbers->size = count * sizeof(uint32_t);
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
+        PyObject *results = PyTuple_GET_ITEM(PyTuple_GET_ITEM(reports, i), 0);
+        for (size_t k = 0; k < PyBytes_GET_SIZE(results) / sizeof(Result); k++) {
+            uint64_t key = ~((Result *)PyBytes_AS_STRING(results))[k].origin;
+            size_t at = scrambled(key) >> (64 - bits);
+            while (table[at] && ((Sorted *)origins->data)[table[at] - 1].key != key)
+                at = (at + 1) & (((size_t)1 << bits) - 1);
+            if (!table[at]) {
+                append(origins, &(Sorted){key}, sizeof(Sorted));
+                table[at] = origins->size / sizeof(Sorted);
+            }
+            ((Sorted *)origins->data)[*number++ = table[at] - 1].index++;
         }
     }
     return 0;
 }
 
-/* Origins go from the newest down. So a round takes its fresh results first, and then all its late ones. */
-static PyObject *decide_all(Batch *batch, const Item *listed, size_t count) {
+/* Turns each origin's count into the place of its first item. Origins go from the newest down, so a round takes
+ * its fresh results first, and then all its late ones. */
+static void place_origins(Sorted *origins, size_t count) {
     BUFFER(room);
-    Item *items = (Item *)reserve(&room, count * (sizeof(Item) + 2 * sizeof(Sorted)));
-    Sorted *order = (Sorted *)(items + count);
-    size_t most_bytes = count * (sizeof(Run) + sizeof(Row));
-    for (size_t i = 0; i < count; i++) {
-        order[i] = (Sorted){~listed[i].result->origin, i};
-        most_bytes += blob_bytes(listed + i);
-    }
-    order = sort(order, count);
+    Sorted *order = (Sorted *)reserve(&room, 2 * count * sizeof(Sorted));
     for (size_t i = 0; i < count; i++)
-        items[i] = listed[order[i].index];
+        order[i] = (Sorted){origins[i].key, i};
+    order = sort(order, count);
+    for (size_t i = 0, place = 0; i < count; i++) {
+        size_t theirs = origins[order[i].index].index;
+        origins[order[i].index].index = place;
+        place += theirs;
+    }
+}
+
+/* Lists the reports' results by origin, and makes room for their outcomes. */
+static int list_items(PyObject *reports, Buffer *items, PyObject *replies) {
+    BUFFER(blobs); BUFFER(origins); BUFFER(numbers);
+    if (number_origins(reports, &origins, &numbers) < 0)
+        return -1;
+    place_origins((Sorted *)origins.data, origins.size / sizeof(Sorted));
+    const uint32_t *number = (uint32_t *)numbers.data;
+    size_t size = numbers.size / sizeof(uint32_t) * sizeof(Item);
+    Item *listed = (Item *)reserve(items, size);
+    items->size = size;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(reports); i++) {
+        PyObject *report = PyTuple_GET_ITEM(reports, i), *reply;
+        PyObject *results = PyTuple_GET_ITEM(report, 0), *array = PyTuple_GET_ITEM(report, 1);
+        size_t rows = PyBytes_GET_SIZE(results) / sizeof(Result);
+        if (append_new(replies, reply = PyBytes_FromStringAndSize(NULL, rows * sizeof(uint32_t))) < 0)
+            return -1;
+        const uint8_t *start = (uint8_t *)PyBytes_AS_STRING(array);
+        list_blobs(start, start + PyBytes_GET_SIZE(array), &blobs);
+        for (size_t k = 0; k < rows; k++) {
+            const Result *result = (Result *)PyBytes_AS_STRING(results) + k;
+            bool has_blob = result->kind >= KIND_BLOB && result->word < blobs.size / sizeof(Blob);
+            Blob blob = has_blob ? ((Blob *)blobs.data)[result->word] : (Blob){0};
+            size_t place = ((Sorted *)origins.data)[*number++].index++;
+            listed[place] = (Item){result, blob, (uint32_t *)PyBytes_AS_STRING(reply) + k};
+        }
+    }
+    return 0;
+}
+
+static PyObject *decide_all(Batch *batch, Item *items, size_t count) {
+    size_t most_bytes = count * (sizeof(Run) + sizeof(Row));
+    for (size_t i = 0; i < count; i++)
+        most_bytes += items[i].blob.size;
     PyObject *runs = PyBytes_FromStringAndSize(NULL, most_bytes);
     if (!runs)
         return NULL;
     batch->end = PyBytes_AS_STRING(runs);
     for (size_t start = 0, stop = 0; start < count && !PyErr_Occurred(); start = stop) {
-        while (stop < count && order[stop].key == order[start].key)
+        uint64_t origin = items[start].result->origin;
+        while (stop < count && items[stop].result->origin == origin)
             stop++;
-        decide_origin(batch, ~order[start].key, items + start, stop - start);
+        decide_origin(batch, origin, items + start, stop - start);
     }
     if (PyErr_Occurred())
         Py_CLEAR(runs);
