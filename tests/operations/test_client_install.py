@@ -117,3 +117,9 @@ def test_python_adds_floats_as_the_c_does(numbers):
 
     array = np.array(numbers, np.float64)
     assert in_least_units(*exact_rules.total(array)) == in_least_units(*_exact.total(array))
+    around = np.sort(array), np.abs(array).max(initial=1.0), 0.3
+    assert in_least_units(*exact_rules.total_squares(*around)) == in_least_units(
+        *_exact.total_squares(*around)
+    )
+    alike = np.repeat(array[:1], 4097)
+    assert in_least_units(*_exact.total(alike)) == 4097 * in_least_units(*exact_rules.total(array[:1]))

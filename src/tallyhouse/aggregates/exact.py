@@ -6,7 +6,7 @@ from fractions import Fraction
 import numpy as np
 from numpy.typing import NDArray
 
-from tallyhouse.aggregates._exact import total
+from tallyhouse.aggregates._exact import total, total_squares
 
 
 def sum_floats(numbers: NDArray[np.float64]) -> Fraction:
@@ -16,7 +16,15 @@ def sum_floats(numbers: NDArray[np.float64]) -> Fraction:
 
 def sum_as_ratio(numbers: NDArray[np.float64]) -> tuple[int, int]:
     """The same as a numerator and a denominator, since a few steps with Fractions cost more than a sum."""
-    digits, unit = total(numbers)
+    return _ratio(*total(numbers))
+
+
+def squares_as_ratio(numbers: NDArray[np.float64], scale: float, centre: float) -> tuple[int, int]:
+    """The sum of each `(number / scale - centre) ** 2`."""
+    return _ratio(*total_squares(numbers, scale, centre))
+
+
+def _ratio(digits: bytes, unit: int) -> tuple[int, int]:
     whole = int.from_bytes(digits, "little", signed=True)
     return (whole << unit, 1) if unit >= 0 else (whole, 1 << -unit)
 

@@ -11,3 +11,8 @@ def total(numbers: NDArray[np.float64]) -> tuple[bytes, int]:
     ratios = map(float.as_integer_ratio, numbers.tolist())
     whole = sum((numerator << -LEAST_EXPONENT) // denominator for numerator, denominator in ratios)
     return whole.to_bytes(whole.bit_length() // 8 + 1, "little", signed=True), LEAST_EXPONENT
+
+
+def total_squares(numbers: NDArray[np.float64], scale: float, centre: float, /) -> tuple[bytes, int]:
+    offsets = numbers / scale - centre
+    return total(offsets * offsets)

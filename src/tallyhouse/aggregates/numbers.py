@@ -23,7 +23,7 @@ from tallyhouse.aggregates.base import (
     trimmed,
 )
 from tallyhouse.aggregates.encoded import batches, list_head
-from tallyhouse.aggregates.exact import rounded, sum_as_ratio, sum_floats
+from tallyhouse.aggregates.exact import rounded, squares_as_ratio, sum_as_ratio, sum_floats
 from tallyhouse.values import FLOAT, INT, decode, encode
 
 MAX_QUANTILES = 101
@@ -202,9 +202,11 @@ def _unboxed(kinds: bytes, words: bytes | memoryview) -> tuple[NDArray[np.float6
 
 
 def _ordered(floats: NDArray[np.float64], ints: list[int]) -> NDArray[np.float64]:
-    """Every value as a float, rising. Adding zero removes -0.0, whose place a sort leaves open."""
-    ordered = (np.append(floats, np.array(ints, np.float64)) if ints else floats) + 0.0
+    """Every value as a float, rising, and with no -0.0, whose place a sort leaves open."""
+    ordered = np.append(floats, np.array(ints, np.float64)) if ints else floats.copy()
     ordered.sort()
+    if len(ordered) and ordered.item(0) <= 0:
+        ordered += 0.0
     return ordered
 
 
@@ -222,8 +224,7 @@ def _mean_and_deviation(ordered: NDArray[np.float64]) -> tuple[float, float]:
     centre = scaled / scaled_under
     over, under = centre.as_integer_ratio()
     slip, slip_under = scaled * under - over * scaled_under, scaled_under * under
-    offsets = ordered / scale - centre
-    square, square_under = sum_as_ratio(offsets * offsets)
+    square, square_under = squares_as_ratio(ordered, scale, centre)
     square_under *= len(ordered)
     variance = (square * slip_under**2 - slip**2 * square_under) / (square_under * slip_under**2)
     return mean / mean_under, min(math.sqrt(max(variance, 0.0)) * scale, peak + 0.0)

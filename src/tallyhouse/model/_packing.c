@@ -33,20 +33,25 @@ typedef struct {
 
 static int width_of(uint64_t number) { return number ? 64 - __builtin_clzll(number) : 0; }
 
+typedef struct {
+    uint8_t *at;
+    uint64_t word; /* the bits of that byte so far, */
+    unsigned used; /* and how many they are */
+} Writer;
+
 /* Writes eight bytes, so the buffer needs that much to spare. */
-static void put(Bits *bits, uint64_t value, int width) {
-    uint8_t *at = bits->data + bits->at / 8;
-    uint64_t word = (*at & ((1u << bits->at % 8) - 1)) | value << bits->at % 8;
-    memcpy(at, &word, 8);
-    bits->at += width;
+static inline void put(Writer *bits, uint64_t value, int width) {
+    uint64_t word = bits->word | value << bits->used;
+    unsigned used = bits->used + width;
+    memcpy(bits->at, &word, 8);
+    *bits = (Writer){bits->at + used / 8, word >> used / 8 * 8, used % 8};
 }
 
-static void put_step(Bits *bits, uint32_t step) {
+static inline void put_step(Writer *bits, uint32_t step) {
     uint64_t code = (uint64_t)(step << 1 ^ -(step >> 31)) + 1;
     int width = width_of(code) - 1;
     put(bits, (uint64_t)1 << width, width + 1);
-    if (width)
-        put(bits, code ^ (uint64_t)1 << width, width);
+    put(bits, code ^ (uint64_t)1 << width, width);
 }
 
 /* Past the end there are only zeros. */
@@ -100,18 +105,17 @@ static size_t write_rows(const Row *rows, size_t count, uint32_t *table, int tab
     Head *head = (Head *)out;
     Group *groups = (Group *)(head + 1);
     *head = (Head){count, find_groups(rows, count, table, table_bits, index, groups)};
-    Bits bits = {(uint8_t *)(groups + head->groups)};
-    *bits.data = 0;
+    Writer bits = {(uint8_t *)(groups + head->groups)};
+    int group_width = width_of(head->groups - 1);
     Row last = {0};
     for (size_t i = 0; i < count; last = rows[i], group = index[i++]) {
         put_step(&bits, rows[i].first - last.first);
         put_step(&bits, rows[i].second - last.second - 1);
-        put(&bits, index[i] != group, 1);
-        if (index[i] != group)
-            put(&bits, index[i], width_of(head->groups - 1));
+        uint64_t changes = index[i] != group;
+        put(&bits, changes * (2 * (uint64_t)index[i] + 1), 1 + changes * group_width);
         put(&bits, rows[i].worker - groups[index[i]].lowest, groups[index[i]].width);
     }
-    return (char *)bits.data - out + (bits.at + 7) / 8;
+    return (char *)bits.at - out + (bits.used != 0);
 }
 
 static PyObject *pack(PyObject *module, PyObject *args) {
