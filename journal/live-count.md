@@ -125,3 +125,13 @@ One run, when a census counted for 0.6 s:
 
 Gateways report workers by handler and tags as numbers, not ids. A filtered count therefore subtracts every
 worker that is listed twice, whatever its pool. It never counts one twice, and can be low while workers move.
+
+## Two late findings
+
+**Two low counts in `starved.toml`.** A gateway that is stopped for 1.275 s keeps its workers, and they count for about 1.45 s. But its first census came only after the step in which
+it caught up, and until then it looked frozen. A model of that loop on the real cores, with a step of 0.17 s, gave a low count for 0.1 s in one phase of 16. With 0.3 s it was ten of 16.
+The gateway now sends a census before that step, and none of either was low. A first model showed nothing, since its gateway was never idle when it was stopped.
+The drill itself was not repeated at full size.
+
+**An unknown count after a relay had moved.** The link that it had left seemed only behind, for up to 2.25 s, so a worker that then died at the next gateway was in doubt.
+A worker that another gateway has listed is no longer doubted for that link.

@@ -42,9 +42,8 @@ Seconds from start to seal, on the made-up clock of `tests/seats`. Nine of 30 wo
 | Behind a relay that sees it, before | 0.51 | 0.51 | 0.56 | 0.88 | 0.88 |
 | Behind a relay that sees it, now | 0.51 | 0.51 | 0.51 | 0.51 | 0.51 |
 
-A round pays only if its quorum needs the dead, so at 0.9 a tenth of its workers can die for nothing. Three things can cost more:
+A round pays only if its quorum needs the dead, so at 0.9 a tenth of its workers can die for nothing. Two things can cost more:
 
-- A new leader starts the patience again, but for seats that the log says are gone.
 - Loss of packets at any gateway stops the clock for every round with a patience of 3 s or more. It used to hold only that node's seats.
 - A gateway that keeps restarting holds every wait for up to three graces.
 
@@ -149,8 +148,6 @@ Both now rest on the roll, which has every worker that is still awaited. A gatew
 | Every leader knows every worker | That is 100,000 ids at each of the storm's failovers, for a patience of 0.2 s. |
 | **Names, if a gateway has at most 256 for the job and the patience is over 0.75 s** | Chosen. Without names, seats that lack workers wait the whole patience. |
 
-A new leader has no names from a gateway that died with the last one. Gateways carry over how many they were, and whether anyone was missing, so a plain election costs nothing.
-
 An unacknowledged last attempt stays in the base if a worker that has reconnected is on the roll with no seat. That may be another worker than the task's, which
 costs a `partial`. Keeping every such seat would have done so in each death wave.
 
@@ -158,7 +155,55 @@ costs a `partial`. Keeping every such seat would have done so in each death wave
 
 - **`uneven.toml --scale 0.12 --tls --relay 100`.** A relay's report has room for only a short silence, so a dead worker behind one always seemed newly silent, until it was dropped after 15 s.
   About 20 vacant seats of 500 were always unknown. The gateway now dates a silence once. Seven seals broke the audit's rule before and none after, in one run each on four busy cores.
-- **`many-slow-rounds.toml`.** Each followed a handover that balanced load, which starts the patience again. This is not mended. The log would need the start of each wait, and the next leader the clock's stops.
+- **`many-slow-rounds.toml`.** Each followed a handover that balanced load, which starts the patience again. [That is mended.](#waits-that-outlive-a-leader)
 
 Two waits exceed the 3 s that a closed connection is promised, and both were kept. A gateway that keeps restarting holds any wait for up to three graces, since the worker may be dialling it.
 The clock also stands still while the cluster is deaf.
+
+## Waits that outlive a leader
+
+"Seats were unknown for longer than the patience" was the commonest finding of drills. A new leader awaited every seat's worker afresh, so a handover that only balanced
+load made the long dead unknown again. On starved cores, 19 terms in a row put off further attempts until 15 rounds had sealed short.
+
+Three things started a wait again, and mending only the first would have changed nothing in a fleet with churn:
+
+| Cause | Now |
+| --- | --- |
+| The log said only which seats were gone. | It has the start of each wait, if the patience is over 0.75 s. |
+| A session's first report dated every silent seat by its gateway's latest death. | It does so only for seats that the log has not dated, or if some worker came back and fell silent again with no leader told. |
+| Any gateway might have been lost with the last leader. | Each update carries a **briefing**, which a gateway gives to the next leader. Once exactly the same gateways have reported, none was lost. |
+
+The briefing also has the clock's recent stops, so there is one clock for all of a shard's leaders, and it stands still between them. `presence/succession.py` has the rules.
+
+| Question | Chosen | Why not the other |
+| --- | --- | --- |
+| The clock's stops in the log, or with gateways? | With gateways | A lossy network moves them ten times a second, and a leader with no majority could not log its last. |
+| Each wait's start from its gateway, or from the log? | The log | A gateway forgets a worker after 15 s, and may be what was lost. |
+| After over 3 s with no leader | Every wait starts again | Gateways have begun to forget who left. The offer to another worker still goes by the first start. |
+| How many gateways there were, or which? | A checksum of their names | One that returns could make up the number for one that has just died. |
+| Workers with no seat, when their gateway is lost with the leader | The briefing names the fleet, up to 16,384 ids over all its copies | A count cannot tell a newcomer from a returner. The log would grow with every worker that joins. |
+
+The names are of the whole fleet, and not of each need, so a missing worker of another handler can keep one vacant seat unknown. All of them used to be.
+
+On the made-up clock, a round with a patience of 8 s and four elections gives up a frozen worker within 9 s, where it took 14 s. With a seat too many and a patience of 30 s,
+a round seals within 3.5 s of the loss of the leader's node, where it took 30 s.
+
+**A wrong guess:** work that resumed only 6 to 7 s after a full restart was put down to the patience. The nodes' logs show three groups led within 0.8 s.
+The fourth, which had the bulk inputs, had no lasting leader for 5.1 s.
+
+## Three reports from starved cores
+
+**A held seat was `silent`, in a one-way cut between the leader and one node.** The guess was that the test's workers had really stalled. Four copies of the test on two cores,
+with each gateway's verdicts written down, showed that none had been judged silent. The leader had given up their gateway. Each of its dials through the cut
+delivered a greeting, which ended the session that a follower was carrying, and a starved leader switched back more slowly than the gateway dialled.
+
+| A new link replaces a bridge | Runs | A live gateway was given up | A held seat was silent |
+| --- | --- | --- | --- |
+| When it opens | 32 | 21 | 2 |
+| When it has answered a probe | 12 | 0 | 0 |
+
+**A task that did not fail was told `handler_error`,** once in 5.2 million. By reading, only an earlier failure of the same worker in the same seat gives that, and a story shows it:
+the worker moves, and is given its seat again before its new gateway is told. That outcome is right, and the audit now accepts it.
+But two drills with 20 and 30% errors had no such pair among 780,000 tasks, so the cause is not shown. Any further report is a fault.
+
+**The live count was low** in `starved.toml`. [Its journal](live-count.md#two-late-findings) has that.

@@ -565,3 +565,17 @@ About 4,500 more seeds, and several runs of the test slice under other timings, 
 | An input waited (four) | The checker. It did not know that a queue waits for awaited workers, or for a slot that an open round is waiting for. |
 
 In the sweeps about one seed in 550 failed, and the test slice has 700. Any change of timing can still turn one red.
+
+### Excuses cut back to their reasons
+
+| Check | It excused | Now |
+| --- | --- | --- |
+| An input waits for awaited workers | A node's whole absence | Its start and its end |
+| A worker that is full of late tasks is busy | While any job's seats waited | Only seats that this worker could take |
+| Unknown seats after an election that followed a loss | Any number | Only those that may have no worker |
+
+The planted bug that gives a closed connection the whole patience had needed a second finding. Half of its story's deaths were silent, and each of those excuses two unknown seats for 20 s.
+With workers that all hang up, 14 seeds of 16 show its first finding, where 3 did.
+
+The bystanders' guard showed in none of 16 seeds, since a recall is answered before any round can seal. With recalls switched off, it shows in 9.
+Losing a worker's gateway along with the leader was too rare to show what a new leader inherits: 0 and 2 seeds of 16. As a fault of its own, it is 15 and 11.
