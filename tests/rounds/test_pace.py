@@ -4,7 +4,7 @@ import pytest
 
 from tallyhouse.rounds.leading.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.wire.mesh import TICK_S
+from tallyhouse.wire.mesh import TICK_S, round_key
 from tests.rounds.bench import Bench, spec_of
 
 
@@ -15,6 +15,11 @@ def pacer_of(rounds, phase=0.0, **fields):
     pacer = Pacer(bench.shard.machine, Surroundings(lambda name: True, phase=phase), 0.0)
     pacer.suit([bench.spec])
     return pacer
+
+
+def entry_at(clock, opens=0, *elapsed):
+    seals = [SimpleNamespace(elapsed=each) for each in elapsed]
+    return SimpleNamespace(clock=clock, commands=[], opens=[0] * opens, seals=seals)
 
 
 def test_a_busy_shard_logs_once_every_gateway_has_reported_at_the_tick():
@@ -41,12 +46,33 @@ def test_ticks_stop_for_a_while_when_reports_keep_missing_them():
 @pytest.mark.parametrize(("elapsed", "opens", "ticks"), [(20.0, 5, 2), (1.0, 5, 1), (20.0, 500, 1)])
 def test_a_shard_with_few_and_slow_rounds_takes_every_other_tick(elapsed, opens, ticks):
     pacer = pacer_of(5)
-    pacer.note_work(
-        SimpleNamespace(clock=9.0, commands=[], opens=[0] * opens, seals=[SimpleNamespace(elapsed=elapsed)])
-    )
+    pacer.note_work(entry_at(9.0, opens, elapsed), 0, 0)
     pacer.proposed([1], 9.0)
     pacer.proposed([1], last := pacer.tick)
     assert pacer.tick - last == pytest.approx(ticks * TICK_S)
+
+
+@pytest.mark.parametrize(
+    ("usual_s", "results", "is_hurried"), [(0.03, 100, True), (1.0, 100, False), (0.03, 50_000, False)]
+)
+def test_a_quick_job_does_not_wait_for_slow_rounds_with_few_results(usual_s, results, is_hurried):
+    pacer = pacer_of(60)
+    pacer._machine.jobs[1].recent.append(("complete", usual_s))
+    pacer.note_work(entry_at(9.0), results, 0)
+    pacer.proposed([1], 9.0)
+    pacer.submitted(1)
+    assert (pacer.next_entry < 9.001) == is_hurried
+    pacer.opened([round_key(1, 61)], 9.0)
+    assert (pacer.pace(9.0 + usual_s) < 0.001) == (pacer.tick is None) == is_hurried
+    assert pacer.pace(9.5) == PACE_S
+
+
+@pytest.mark.parametrize(("results", "has_tick"), [(3, False), (50_000, True)])
+def test_a_few_large_values_wait_for_no_tick(results, has_tick):
+    pacer = pacer_of(60)
+    pacer.note_work(entry_at(9.0), results, 1 << 20)
+    pacer.proposed([1], 9.0)
+    assert bool(pacer.tick) == has_tick
 
 
 def test_frequent_rounds_have_ticks_if_they_are_slow():

@@ -208,3 +208,20 @@ def test_a_note_that_cannot_be_read_is_dropped_and_its_worker_goes_on(blob, is_f
 def test_an_amount_too_large_for_a_float_is_refused_like_any_other():
     with pytest.raises(Invalid, match="must be a number from 0"):
         checked_amounts("the spend", {"tokens": 10**400})
+
+
+def test_a_stream_of_notes_shares_entries_and_a_result_takes_its_jobs_along():
+    bench, seen = Bench(deadline=600, fanout=1), set()
+    [worker] = bench.hire("a", notes=True)
+    bench.submit()
+    for _ in range(40):
+        spend(bench, worker, tokens=1)
+        bench.run(0.005)
+        seen.add(job_of(bench).spent.get("tokens"))
+    assert len(seen - {None}) <= 5
+    spend(bench, worker, tokens=1)
+    bench.run(0.005)
+    worker.answer()
+    while not bench.seals:
+        bench.run(0.005)
+    assert job_of(bench).spent == {"tokens": 41}

@@ -2,8 +2,10 @@
 
 Only a seat's latest save, and a worker's latest totals for a job, wait here. They wait through a failover,
 and outlive their worker. A bounded part is on its way at a time, so that no flood of them delays a result.
+A lone note goes at once. A stream of them goes in batches, or it would keep an entry in flight at all times.
 """
 
+import math
 from collections import defaultdict, deque
 from contextlib import suppress
 from itertools import islice
@@ -24,6 +26,7 @@ from tallyhouse.wire.worker import NOTED, Note
 
 WINDOW_BYTES = 256 << 10  # that the leader has yet to answer
 WAITING_BYTES = 32 * limits.MIB  # past which more are dropped, for their workers to resend
+GATHER_S = 0.05  # between batches, unless a window's worth waits, or a result of the same job goes
 NOTE_BYTES = 256  # that each counts as, besides its blob
 
 _note = Decoder(Note)
@@ -40,6 +43,7 @@ class NoteQueue:
         self._sent: deque[Kept] = deque()
         self._waiting_bytes: dict[int, int] = defaultdict(int)  # by job
         self._sent_bytes = 0
+        self._gather_until = -math.inf
 
     def add(self, rows: Column, blobs: list[bytes], attempt: int, tag: int, now: float) -> None:
         """RESULT rows of kind NOTE."""
@@ -60,9 +64,18 @@ class NoteQueue:
         _tell(self._roster, self._outbox, refused, now)
         self._review()
 
-    def take(self) -> list[SeatNote]:
+    def upkeep(self, now: float) -> None:
+        if -math.inf < self._gather_until <= now:
+            self._stop_gathering()
+
+    def go_with(self, results: Column) -> None:
+        """So that a seal's reader finds its spend counted."""
+        if self._waiting and not self._waiting.keys().isdisjoint(map(job_of, results["key"].tolist())):
+            self._stop_gathering()
+
+    def take(self, now: float) -> list[SeatNote]:
         """For a report."""
-        taken = []
+        taken, self._gather_until = [], now + GATHER_S
         while self._waiting and self._sent_bytes < WINDOW_BYTES:
             job = next(iter(self._waiting))
             theirs = self._waiting.pop(job)
@@ -98,7 +111,7 @@ class NoteQueue:
         while self._sent:
             self._keep(self._sent.popleft())
         self._sent_bytes = 0
-        self._review()
+        self._stop_gathering()
 
     def _has_room(self, job: int, size: int) -> bool:
         """A job may have half of what the others leave."""
@@ -114,8 +127,13 @@ class NoteQueue:
             theirs[subject] = kept
             self._waiting_bytes[job] += kept[2] - (old[2] if old else 0)
 
+    def _stop_gathering(self) -> None:
+        self._gather_until = -math.inf
+        self._review()
+
     def _review(self) -> None:
-        self.busy = bool(self._waiting) and self._sent_bytes < WINDOW_BYTES
+        is_due = self._gather_until == -math.inf or sum(self._waiting_bytes.values()) >= WINDOW_BYTES
+        self.busy = bool(self._waiting) and is_due and self._sent_bytes < WINDOW_BYTES
 
 
 def refuse_notes(roster: Roster, outbox: Outbox, rows: Column, blobs: list[bytes], now: float) -> None:

@@ -5,6 +5,7 @@ import itertools
 import math
 import os
 import random
+from collections.abc import Callable
 from time import monotonic, process_time
 from typing import Any, cast
 
@@ -55,7 +56,8 @@ class Server:
         self._census_at = 0.0
         self._census_links: set[Link] = set()  # that had the last one
         self._turns = itertools.count()  # among a shard's followers
-        self._wake = asyncio.Event()
+        self._wake = asyncio.Event()  # a step is wanted
+        self._stir = asyncio.Event()  # its time may have come, or changed
         self._view(self.mesh.view)
 
     async def pump(self) -> None:
@@ -67,10 +69,10 @@ class Server:
             if monotonic() >= self._census_at - EARLY_S:
                 self._census_at = next_multiple(CENSUS_S, monotonic())
                 self._send_census()
-            if await self._rest(began):
+            if await self._sleep(self._rest_until, began):
                 continue
             pause = self.core.next_step(began) - monotonic()
-            await asyncio.sleep(pause if pause >= 0.001 else 0)
+            await self._sleep(self.core.next_step, began)
             idle = min(self.core.wake_at, self._census_at) - monotonic()
             if self._wake.is_set() or reads > BUSY_READS or (idle <= 0 and pause >= 0.001):
                 continue
@@ -80,19 +82,20 @@ class Server:
             self.sockets.watch(None)
             timer.cancel()
 
-    async def _rest(self, began: float) -> bool:
-        """Sleeps through to the next tick, if nothing is wanted sooner. Returns whether it has."""
+    def _rest_until(self, began: float) -> float | None:
+        return None if self.sockets.busy else self.core.rest_until(began)
+
+    async def _sleep(self, end_of: Callable[[float], float | None], began: float) -> bool:
+        """Each update may move the end, or call the sleep off. Returns whether it reached the end."""
         loop = asyncio.get_running_loop()
-        while not self.sockets.busy and (until := self.core.rest_until(began)):
-            if until - monotonic() < 0.001:
-                await asyncio.sleep(0)
-                return True
-            self._wake.clear()
-            timer = loop.call_later(until - monotonic(), self._wake.set)
-            await self._wake.wait()
+        while (end := end_of(began)) and end - monotonic() >= 0.001:
+            self._stir.clear()
+            timer = loop.call_later(end - monotonic(), self._stir.set)
+            await self._stir.wait()
             timer.cancel()
-            self._wake.set()
-        return False
+        if end:
+            await asyncio.sleep(0)
+        return bool(end)
 
     def _ask_for_siblings(self) -> None:
         core = self.core
@@ -214,6 +217,7 @@ class Server:
             if self.core.sessions[group].id == notice.session:
                 self._links[group] = link
             self._wake.set()
+            self._stir.set()
         elif isinstance(notice, WorkerCounts):
             if self.core.is_steady(monotonic()):  # or this may have lain unread
                 self.core.hearsay.hear((node, monotonic() - GATEWAY_SILENT_S) for node in notice.nodes)

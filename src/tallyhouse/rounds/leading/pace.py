@@ -6,6 +6,9 @@ so that one look at a gateway's sockets serves them all.
 
 A shard whose rounds all take many seconds, and whose entries hold little, is **leisurely**: it takes every
 other tick.
+
+A job whose last round took only a few ticks is **quick**. While it has a round, its shard waits only as long
+as its rate of results calls for, however many slow rounds are open.
 """
 
 import math
@@ -21,11 +24,16 @@ PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs 
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
 RESPITE_S = 1.0  # so there are none for this long
+BULK_BYTES = 512 << 10  # of values or inputs. They cost more than their entry, so gathering saves little,
+BULK_S = 0.1  # and for this long
+BULK_PACE_S = 0.004  # entries are this close
 OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
 FIRST_S = 0.3  # of a term, in which rounds and calls are late already,
 FIRST_PACE_S = 0.006  # so entries are at most this far apart
 LEISURELY_S = 3.0  # that each round has taken, of those sealed in as long,
 LIGHT_ROUNDS = 100  # if no entry has submitted or opened more than these
+QUICK_JOB_S = 0.2
+BUSY_RESULTS = 10_000  # a second, from which even a quick job waits the whole pace
 
 
 class Pacer:
@@ -38,6 +46,9 @@ class Pacer:
         self._misses, self._respite_ends = 0, -math.inf
         self._led_at = self._hasty_at = clock
         self._slow_seal_at, self._tick_s = -math.inf, TICK_S
+        self._quick_until = self._bulk_until = -math.inf
+        self._worked_at = clock
+        self._results = 0.0  # in about the last second
 
     def suit(self, specs: list[JobSpec]) -> None:
         spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
@@ -55,14 +66,33 @@ class Pacer:
         oldest = next(iter(self._machine.open.values()))
         _, usual = (self._machine.jobs[job_of(oldest.key)].recent or [("", 0.0)])[-1]
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
+        if clock < self._bulk_until:
+            affordable = min(affordable, BULK_PACE_S)
+        elif clock < self._quick_until:
+            affordable = min(affordable, self._load_pace)
         return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
 
-    def note_work(self, entry: Entry) -> None:
+    def submitted(self, job: int) -> None:
+        if self._usual_s(job) < QUICK_JOB_S and self._results < BUSY_RESULTS:
+            self.next_entry = min(self.next_entry, self._worked_at + self._load_pace)
+
+    def note_work(self, entry: Entry, results: int, bulk_bytes: int) -> None:
+        self._results = self._results * math.exp(self._worked_at - entry.clock) + results
+        self._worked_at = entry.clock
+        if bulk_bytes >= BULK_BYTES and self._results < BUSY_RESULTS:
+            self._bulk_until = entry.clock + BULK_S
         is_heavy = max(len(entry.commands), len(entry.opens)) > LIGHT_ROUNDS
         if is_heavy or any(seal.elapsed < LEISURELY_S for seal in entry.seals):
             self._hasty_at = entry.clock
         elif entry.seals:
             self._slow_seal_at = entry.clock
+
+    def opened(self, keys: list[int], clock: float) -> None:
+        if keys and self._results < BUSY_RESULTS:
+            usual_s = min(map(self._usual_s, set(map(job_of, keys))))
+            if usual_s < QUICK_JOB_S:
+                self._quick_until = max(self._quick_until, clock + 2 * usual_s + PACE_S)
+                self.next_entry, self.tick = min(self.next_entry, self._worked_at + self.pace(clock)), None
 
     def found_nothing(self, clock: float) -> None:
         self.next_entry, self.tick = clock + self._gap_s(self.pace(clock), clock) / 2, None
@@ -87,6 +117,14 @@ class Pacer:
             self._awaited.discard(session)
             if not self._awaited:
                 self.next_entry = min(self.next_entry, clock)
+
+    @property
+    def _load_pace(self) -> float:
+        return PACE_S * self._results / BUSY_RESULTS
+
+    def _usual_s(self, id: int) -> float:
+        job = self._machine.jobs.get(id)
+        return job.recent[-1][1] if job and job.recent else math.inf
 
     def _gap_s(self, pace: float, clock: float) -> float:
         return min(pace, FIRST_PACE_S) if clock < self._led_at + FIRST_S else pace
