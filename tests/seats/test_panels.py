@@ -239,3 +239,12 @@ def test_a_worker_that_is_running_one_tags_seat_keeps_none_of_anothers():
     bench.submit()
     bench.run(1)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 6, "running": 1, "unoffered": 1}]
+
+
+def test_seats_that_come_in_two_orders_are_not_said_to_wait_before_they_are_tried(capsys):
+    bench = panel_bench()
+    bench.hire("aa", tags=["x"])
+    bench.hire("a", tags=["y"])
+    bench.submit()
+    assert bench.labels() == {"running": 3}
+    assert "waiting" not in capsys.readouterr().out

@@ -99,7 +99,9 @@ class Dispatch:
         if round_.panel and round_.rank is not None and round_.added:
             self._add_to_panel(round_)
         if round_.rank is not None or not round_.waiting:
-            round_.note_change()
+            # Seats that have yet to be tried would look blocked, and so their slots free for other rounds.
+            if round_.is_queued or round_.withdrawn or not round_.waiting:
+                round_.note_change()
             return
         if not self._queue and not self._arrived:
             self._shares.idle()
