@@ -17,7 +17,7 @@ from tallyhouse.config.init import init_node
 from tallyhouse.config.profile import load_profile
 from tallyhouse.errors import Unavailable
 from tallyhouse.gateway.crowding import DIRECT_CONNECTIONS, FIRST_GATEWAYS
-from tallyhouse.model.view import CATALOG, WORKER_PORT
+from tallyhouse.model.view import CATALOG, HTTP_PORT, WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
@@ -167,3 +167,17 @@ def test_replicas_follow_the_view_as_a_node_joins_and_leaves(growing):
         asyncio.run(ask(RemoveNode(name="d")))
         until(lambda: settled(nodes=3, groups=5), 40)
         until(lambda: not [*folder.glob("data/group-*"), *folder.glob("data/history/*")])
+
+
+def test_a_local_cluster_is_ready_only_when_its_ports_accept_together(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path, nodes=1, shards=1, gateways=1) as cluster:
+        http, workers = (cluster.config("a").listen(offset) for offset in (HTTP_PORT, WORKER_PORT))
+        tries = []
+
+        async def accepts(where):
+            tries.append(where)
+            return {http: tries.count(http) > 1, workers: tries.count(workers) != 2}.get(where, True)
+
+        monkeypatch.setattr("tallyhouse.node.local._accepts", accepts)
+        cluster.wait()
+        assert tries.count(http) == tries.count(workers) == 3
