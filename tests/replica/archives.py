@@ -61,7 +61,7 @@ class Shard:
         return len(self.up[name]._disk.submit(self._keys, name).result())
 
     def _keys(self, name):
-        return self.up[name]._history._use(lambda file: file.keys(b"", b"\xff\xff", -1))
+        return self.up[name]._history._use(lambda file: file.keys(b"", b"\xff\xff", 1 << 30))
 
     async def run_until(self, done):
         tasks = [asyncio.create_task(archive.run()) for archive in self.up.values()]

@@ -251,8 +251,8 @@ async def test_the_stored_sample_opens_and_another_format_is_refused(shard, monk
     assert a.whole
     assert await everything(a) == [(b"\1seal", b"kept")]
     shard.stop("a")
-    monkeypatch.setattr(history_file, "VERSION", 4)
-    with pytest.raises(ValueError, match="format 3"):
+    monkeypatch.setattr(history_file, "VERSION", history_file.VERSION + 1)
+    with pytest.raises(ValueError, match=f"format {history_file.VERSION - 1}"):
         shard.start("a")
     assert shard.file("a").exists()
 

@@ -60,7 +60,7 @@ def _catalog():
 
 
 def _history():
-    return schemas(modules("storage.history_file")) + _row() + history_file._SCHEMA
+    return schemas(modules("storage.history_file", "storage.history_packs")) + _row() + history_file._SCHEMA
 
 
 def _row():

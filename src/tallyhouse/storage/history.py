@@ -16,7 +16,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from tallyhouse.storage import history_work, spans
-from tallyhouse.storage.history_file import PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.storage.history_database import Damaged
+from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
 from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Row, Spans
 
@@ -49,7 +50,8 @@ class History:
         self._stored: Spans = ()
         self._shed: Spans = ()  # added while memory was full, so that only the log has them
         self._file: HistoryFile | None = None
-        self._applied = 0  # how many of `_pending` are in the file's open transaction
+        self._applied = 0  # how many of `_pending` are in the file's open transaction,
+        self._applied_bytes = 0  # and their part of `pending_bytes`
         self._blank = HistoryReply()  # as of then: a later head would show a gap that is not there
         self._is_empty = False  # the file is known to hold nothing
         self._salvage_from: dict[Path, int] = {}  # by file set aside
@@ -71,12 +73,13 @@ class History:
     def add(self, records: list[Record], may_shed: bool = False) -> None:
         """Only a failing disk may shed records for lack of memory: a burst would do so on every replica."""
         with self._lock:
-            self.head = max([self.head, *(record.seq for record in records)])
+            numbers = _spans_of(records)
+            self.head = max([self.head, *(stop - 1 for _, stop in numbers)])
             self._logged = records[-1].seq if records else self._logged
             queued = self._shed_past_limit(records) if may_shed else records
             self.pending_bytes += _size_bytes(queued)
             self._pending += queued
-            self._queued = spans.union(self._queued, _spans_of(queued))
+            self._queued = spans.union(self._queued, _spans_of(queued) if may_shed else numbers)
 
     def _shed_past_limit(self, records: list[Record]) -> list[Record]:
         """Returns the first ones, for which there is memory."""
@@ -154,6 +157,10 @@ class History:
         finally:  # deleting may be what makes room for the rest
             more_due = self._use(shrink, with_pending=False)
         return more_due
+
+    def take_in(self) -> None:
+        """Put what was added in the file's open transaction, which the next read would have to wait for."""
+        self._use(lambda file: None)
 
     def flush(self) -> None:
         """Sync everything that was added, or raise OSError."""
@@ -360,10 +367,10 @@ class History:
 
     def _apply(self, file: HistoryFile) -> None:
         with self._lock:
-            records, queued = self._pending[self._applied :], self._queued
+            records, queued, size = self._pending[self._applied :], self._queued, self.pending_bytes
             self._blank = HistoryReply(self.head, cuts=self._cuts)
-        file.merge_all([Row(each.seq, each.key, each.body, each.expires, each.expires) for each in records])
-        self._applied += len(records)
+        file.add_all(records)
+        self._applied, self._applied_bytes = self._applied + len(records), size
         file.state.held = spans.union(file.state.held, queued)
 
     def _commit(self, file: HistoryFile) -> None:
@@ -373,16 +380,16 @@ class History:
         state.doubted = spans.without(state.doubted, state.held)
         file.commit()
         with self._lock:
-            self.pending_bytes -= _size_bytes(self._pending[: self._applied])
+            self.pending_bytes -= self._applied_bytes if self._applied else 0
             del self._pending[: self._applied]
             self._queued = _spans_of(self._pending)
             self._stored, self.doubted, self._applied = state.held, state.doubted, 0
         self._is_empty = not (self._stored or self.doubted)
 
     def _forget(self, file: HistoryFile, seq: int) -> None:
-        file.delete(seq)
-        file.state.held = spans.without(file.state.held, ((seq, seq + 1),))
-        file.state.doubted = spans.without(file.state.doubted, ((seq, seq + 1),))
+        gone = (file.discard(seq),)
+        file.state.held = spans.without(file.state.held, gone)
+        file.state.doubted = spans.without(file.state.doubted, gone)
         self._commit(file)
 
     def _set_aside(self) -> None:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.history_database import Database, batches
 from tallyhouse.storage.record import is_damage
 from tallyhouse.wire.history import Row
 
@@ -17,6 +18,11 @@ LARGE_BYTES = 32 << 10
 FILE_BYTES = 8 << 20  # passed by one body
 ALIKE_S = 10.0  # of expiries
 PREFIX = "bodies-"
+
+_NOTE = "INSERT INTO apart SELECT * FROM (VALUES {}) WHERE column1"
+_FILES = "SELECT DISTINCT CAST(ifnull(file, 0) AS INTEGER) FROM apart NOT INDEXED WHERE seq IN (VALUES {})"
+_RELEASE = "DELETE FROM apart WHERE seq IN (VALUES {})"
+_IN_FILE = "SELECT seq FROM apart WHERE file = ? LIMIT 1"
 
 
 class Place(NamedTuple):
@@ -27,9 +33,10 @@ class Place(NamedTuple):
 
 
 class Bodies:
-    def __init__(self, folder: Path, count: int) -> None:
+    def __init__(self, folder: Path, database: Database, count: int) -> None:
         """`count` files have been committed so far."""
-        self.count = count
+        self.count, self._db = count, database
+        self._thinned: set[int] = set()  # files that have lost rows since the last commit
         self._folder = DiskFolder(folder)
         self._unwritten: dict[int, dict[int, bytes]] = {}  # by file and offset
         self._ends: dict[tuple[bytes, float], tuple[int, int]] = {}  # a file and offset, by kind of body
@@ -40,8 +47,25 @@ class Bodies:
             if name.startswith(PREFIX) and name >= first:
                 self._folder.remove(name)
 
-    def add(self, row: Row) -> Place:
-        """It can be read at once."""
+    def add(self, rows: list[Row]) -> list[Place]:
+        """They can be read at once."""
+        places = list(map(self._place, rows))
+        for some in batches([(row.seq, at.file, at.size) for row, at in zip(rows, places, strict=True)]):
+            self._db.run_on_rows(_NOTE, 3, [field for fields in some for field in fields])
+        return places
+
+    def release(self, seqs: list[int]) -> None:
+        """Of rows that are going, which may have no body here."""
+        if self.count and seqs and (files := self._db.run_on_rows(_FILES, 1, [*seqs])):
+            self._thinned.update(file for (file,) in files)
+            self._db.run_on_rows(_RELEASE, 1, [*seqs])
+
+    def take_unused(self) -> list[int]:
+        """The files that can be removed after the next commit."""
+        thinned, self._thinned = sorted(self._thinned), set()
+        return [file for file in thinned if not self._db.run(_IN_FILE, file)]
+
+    def _place(self, row: Row) -> Place:
         kind = row.key[:-2], min(row.due, 1e18) // ALIKE_S
         file, offset = self._ends.get(kind, (0, FILE_BYTES))
         if offset >= FILE_BYTES:

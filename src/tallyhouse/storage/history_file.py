@@ -6,31 +6,27 @@ a damaged tree no longer finds. So every search is made in two separate trees, w
 
 import contextlib
 import math
-import sqlite3
-from collections.abc import Sequence
-from functools import cache
 from itertools import compress
+from operator import attrgetter
 from pathlib import Path
-from typing import Any, TypeVar
 
 import msgspec
-import xxhash
 from msgspec.structs import replace
 
 from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
+from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
+from tallyhouse.storage.history_packs import PACKS_SCHEMA, Packs, packed
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
-from tallyhouse.wire.history import DROP, Row, Spans
+from tallyhouse.wire.history import DROP, Record, Row, Spans
 
-VERSION = 3
+VERSION = 4
 PAGE_ROWS = 256
 LAST_SEQ = 2**63 - 1
 LOOKUP_KEYS = 1024
-# Each statement, and each row that it gives, hands the interpreter to a busy loop for a millisecond or more.
-BATCH_ROWS = 2048  # in one statement
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
 _FULL_VACUUM = 1  # as SQLite reports the setting below, which gives the file its pointer maps
@@ -58,11 +54,14 @@ _SCHEMA = [
     "CREATE INDEX by_due ON records (due)",
     "CREATE TABLE apart (seq INTEGER PRIMARY KEY, file INTEGER, size INTEGER)",  # to find unused files
     "CREATE INDEX by_file ON apart (file)",
+    *PACKS_SCHEMA,
 ]
-_VERSION_2_STATEMENTS = 6
+_STATEMENTS = {1: 6, 2: 6, 3: 8, VERSION: len(_SCHEMA)}  # of those, in each version
 _FIND = """SELECT
-    group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key WHERE key = column1), 0)),
-    group_concat(ifnull((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1), 0))
+    group_concat(coalesce((SELECT seq FROM records INDEXED BY by_key WHERE key = column1),
+        (SELECT seq FROM packed INDEXED BY sqlite_autoindex_packed_1 WHERE key = column1), 0)),
+    group_concat(coalesce((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1),
+        (SELECT seq FROM packed INDEXED BY packed_again WHERE key = column1), 0))
     FROM (VALUES {})"""
 _DELETE = "DELETE FROM records WHERE seq IN (VALUES {})"
 _PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
@@ -72,35 +71,8 @@ _SMALL_DUE = """SELECT seq, key, due, checked FROM records WHERE length(checked)
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
-_IN_FILE = "SELECT seq FROM apart WHERE file = ? LIMIT 1"
 _SIZE = """SELECT (SELECT total(length(checked)) FROM records WHERE seq = ?1)
                 + (SELECT total(size) FROM apart WHERE seq = ?1)"""
-_DAMAGE = (  # any other error is trouble with the machine, and says nothing about the file
-    "SQLITE_CORRUPT",
-    "SQLITE_NOTADB",
-    "SQLITE_IOERR_CORRUPTFS",  # a bad sector
-    "SQLITE_IOERR_SHORT_READ",
-    # Our statements are fixed, so only a damaged schema, index or row can cause these:
-    "SQLITE_ERROR",
-    "SQLITE_CONSTRAINT",
-    "SQLITE_MISMATCH",
-    "SQLITE_TOOBIG",
-    "UnicodeDecodeError",
-    "OperationalError",  # with no code of SQLite's: a text that is not UTF-8
-)
-_WRITE_VERSION_AT, _WAL_VERSION = 18, 2  # in the file's header. SQLite takes a higher one for read-only.
-
-T = TypeVar("T")
-
-_encode = msgspec.msgpack.encode
-
-
-class Damaged(Exception):
-    """The file is wrong: in the one row `seq`, or if that is None, in its structure."""
-
-    def __init__(self, what: str, seq: int | None = None) -> None:
-        super().__init__(what)
-        self.seq = seq
 
 
 class State(msgspec.Struct):
@@ -133,9 +105,9 @@ class HistoryFile:
         path = folder / "history.sqlite"
         with contextlib.ExitStack() as opened:
             self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
-            self._db = opened.enter_context(contextlib.closing(_connect(path)))
+            self._db = opened.enter_context(contextlib.closing(Database(path)))
+            self._run = self._db.run
             self.state = self._start(folder)
-            self.has_displaced = bool(self._lowest_displaced())
             self.is_unclaimed = self.state.owner != owner  # until the next commit
             if self.is_unclaimed and self.state.owner:
                 raise ForeignDataError(
@@ -143,10 +115,11 @@ class HistoryFile:
                     "put back this node's own, or move the folder away to have it copied from a peer"
                 )
             self.state.version, self.state.owner = VERSION, owner
-            self._bodies = Bodies(folder, self.state.files)
+            self._bodies = Bodies(folder, self._db, self.state.files)
             self._bodies.remove_uncommitted()
             self._bodies.remove(self.state.unused_files)
-            self._thinned: set[int] = set()  # files that have lost rows since the last commit
+            self.packs = Packs(self._db, self._bodies)
+            self.has_displaced = bool(self._lowest_displaced())
             self._opened = opened.pop_all()
 
     def _start(self, folder: Path) -> State:
@@ -162,10 +135,10 @@ class HistoryFile:
             for parent in folder.parents[:2]:
                 DiskFolder(parent).sync()
             return State(VERSION, unwiped=False)
-        state = _verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
-        if state.version not in (1, 2, VERSION):
+        state = verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
+        if state.version not in (1, 2, 3, VERSION):
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
-        if set(schema) != set(_SCHEMA if state.version > 2 else _SCHEMA[:_VERSION_2_STATEMENTS]):
+        if set(schema) != set(_SCHEMA[: _STATEMENTS[state.version]]):
             raise Damaged("the schema has changed")
         for statement in _SCHEMA[len(schema) :]:
             self._run(statement)
@@ -178,12 +151,11 @@ class HistoryFile:
     def commit(self) -> None:
         self._bodies.sync()
         self.state.files = self._bodies.count
-        self.state.unused_files = [file for file in sorted(self._thinned) if not self._run(_IN_FILE, file)]
-        self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", _checked(self.state))
+        self.state.unused_files = self._bodies.take_unused()
+        self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
         self._bodies.remove(self.state.unused_files)
-        self._thinned.clear()
         self.is_unclaimed = False
         self.has_displaced = self.has_displaced and bool(self._lowest_displaced())
 
@@ -210,6 +182,7 @@ class HistoryFile:
 
     def forget_cache(self) -> None:
         self._run("PRAGMA shrink_memory")
+        self.packs.forget_cache()
 
     def find(self, key: bytes) -> int | None:
         return self.find_all([key]).get(key)
@@ -227,11 +200,14 @@ class HistoryFile:
 
     def load(self, seq: int) -> Row:
         """A row that an index says is there."""
-        found = self._run("SELECT key, due, checked FROM records WHERE seq = ?", seq)
+        query = "SELECT key, due, checked FROM records WHERE seq = ?"
+        found = [] if self.packs.has_cached(seq) else self._run(query, seq)
+        if not found and (pack := self.packs.holding(seq)):
+            return self.packs.read(pack).row(seq)
         if len(found) != 1:
             raise Damaged("an indexed row is missing")
         row = _row_of(seq, *found[0])
-        if row.body or not (place := _verified(found[0][-1], _RowApart, seq).place):
+        if row.body or not (place := verified(found[0][-1], _RowApart, seq).place):
             return row
         if (body := self._bodies.read(place)) is None:
             raise Damaged("a large body is wrong or missing", seq)
@@ -240,28 +216,31 @@ class HistoryFile:
     def load_small(self, seqs: list[int]) -> dict[int, Row]:
         """Those of these rows that are small enough to be read together. The rest need `load`."""
         found = self._run(_SMALL % ", ".join("?" * len(seqs)), *seqs) if len(seqs) > 1 else []
-        return {seq: row for seq, *rest in found if (row := _row_of(seq, *rest)).body}
+        rows = {seq: row for seq, *rest in found if (row := _row_of(seq, *rest)).body}
+        packs = self.packs.holding_all([seq for seq in seqs if seq not in rows]) if len(seqs) > 1 else {}
+        return rows | {seq: pack.row(seq) for seq, pack in packs.items() if pack.bodies}
 
     def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
         """The first (key, seq) pairs in a range of keys."""
-        return self._agreed(_KEYS, "INDEXED BY by_key", "INDEXED BY by_key_again", start, end, limit)
+        own = self._db.agreed(_KEYS, "INDEXED BY by_key", "INDEXED BY by_key_again", start, end, limit)
+        return sorted(own + self.packs.keys(start, end, limit))[:limit]
 
     def seqs(self, start: int, stop: int, limit: int) -> list[int]:
-        return [
-            seq
-            for (seq,) in self._agreed(_SEQS, "NOT INDEXED", "INDEXED BY by_seq_again", start, stop, limit)
-        ]
+        own = self._db.agreed(_SEQS, "NOT INDEXED", "INDEXED BY by_seq_again", start, stop, limit)
+        return sorted([seq for (seq,) in own] + self.packs.seqs(start, stop, limit))[:limit]
 
     def seqs_below(self, stop: int, limit: int) -> list[int]:
-        return [seq for (seq,) in self._agreed(_BELOW, "NOT INDEXED", "INDEXED BY by_seq_again", stop, limit)]
+        own = self._db.agreed(_BELOW, "NOT INDEXED", "INDEXED BY by_seq_again", stop, limit)
+        return sorted([seq for (seq,) in own] + self.packs.seqs_below(stop, limit))[::-1][:limit]
 
     def keys_at(self, seqs: list[int]) -> dict[int, bytes]:
         """The key of each of these numbers that has a row. No checksum vouches for them."""
         found: dict[int, bytes] = {}
-        for some in _batches(seqs):
+        for some in batches(seqs):
             query = f"SELECT seq, CAST(key AS BLOB) FROM records WHERE seq IN ({', '.join('?' * len(some))})"
             found.update(self._run(query, *some))
-        return found
+        packs = self.packs.holding_all([seq for seq in seqs if seq not in found])
+        return found | {seq: pack.keys[seq - pack.first] for seq, pack in packs.items()}
 
     def first_due(self, now: float) -> Row | None:
         """A row whose time has come, on the word of its checksum."""
@@ -276,19 +255,36 @@ class HistoryFile:
         rows = [_row_of(*found) for found in self._run(_SMALL_DUE, now, limit)]
         seqs = [row.seq for row in rows if row.body and row.due <= now and not row.key.startswith(DROP)]
         if seqs:
-            self._run_on_rows(_DELETE, 1, [*seqs])
+            self._db.run_on_rows(_DELETE, 1, [*seqs])
         return len(seqs)
 
     def find_all(self, keys: list[bytes]) -> dict[bytes, int]:
         """The number of each of these keys that is there."""
         found: dict[bytes, int] = {}
-        for some in _batches(keys):
-            ((listed, again),) = self._run_on_rows(_FIND, 1, list(map(bytearray, some)))
+        for some in batches(keys):
+            ((listed, again),) = self._db.run_on_rows(_FIND, 1, list(map(bytearray, some)))
             if listed != again:
                 raise Damaged("the key indexes differ")
             seqs = msgspec.json.decode(f"[{listed}]")
             found.update(compress(zip(some, seqs, strict=False), seqs))
         return found
+
+    def add_all(self, records: list[Record]) -> None:
+        """Merge the state machine's records. Runs of like ones are packed, if they are all new."""
+        packs, others = packed(records)
+        keys = [key for pack in packs for key in pack.keys]
+        are_distinct = len(set(keys)) == len(keys)
+        taken = self.find_all(keys).keys()
+        new = []
+        for pack in packs:
+            is_numbered = pack.first <= self.state.head and self.seqs(pack.first, pack.stop, 1)
+            if are_distinct and taken.isdisjoint(pack.keys) and not is_numbered:
+                new.append(pack)
+            else:
+                others += map(pack.row, pack.seqs)
+        self.packs.put(new)
+        others.sort(key=attrgetter("seq"))
+        self.merge_all([Row(each.seq, each.key, each.body, each.expires, each.expires) for each in others])
 
     def merge_all(self, rows: list[Row]) -> None:
         """Merge each row. Nearly all have new keys, and those go in together."""
@@ -320,7 +316,7 @@ class HistoryFile:
 
     def _merge(self, row: Row) -> None:
         """Keep the later of this row and its key's present one. Order and repetition make no difference."""
-        present = self.get(row.key)
+        present = stored = self.get(row.key)
         if present and present.seq > row.seq:
             row, present = present, row
         elif present and present.seq < row.seq:
@@ -328,100 +324,48 @@ class HistoryFile:
         if row.key.startswith(DROP):
             self.state.order_lengths.add(len(row.key) - len(DROP))
             self.put(replace(row, due=row.expires))
-        else:
-            self.put(replace(row, due=max(row.due, present.due if present else -math.inf)))
+        elif (row := replace(row, due=max(row.due, present.due if present else -math.inf))) != stored:
+            if stored and stored.seq == row.seq:
+                self.delete(row.seq)  # it may be in a pack
+            self.put(row)
 
     def put(self, *rows: Row) -> None:
         stored = [row if len(row.body) < LARGE_BYTES else self._put_apart(row) for row in rows]
-        for some in _batches(stored):
+        for some in batches(stored):
             fields: list[object] = []
             for row in some:
-                fields += row.seq, bytearray(row.key), row.due, _checked(row)
-            self._run_on_rows(_PUT, 4, fields)
+                fields += row.seq, bytearray(row.key), row.due, checked(row)
+            self._db.run_on_rows(_PUT, 4, fields)
 
     def _put_apart(self, row: Row) -> Row:
-        self._release(row.seq)
-        place = self._bodies.add(row)
-        self._run("INSERT INTO apart VALUES (?, ?, ?)", row.seq, place.file, place.size)
+        self._bodies.release([row.seq])
+        [place] = self._bodies.add([row])
         return _RowApart(row.seq, row.key, b"", row.expires, row.due, place)
-
-    def _release(self, seq: int) -> None:
-        query = "SELECT CAST(ifnull(file, 0) AS INTEGER) FROM apart WHERE seq = ?"
-        for (file,) in self._run(query, seq) if self._bodies.count else ():
-            self._thinned.add(file)
-            self._run("DELETE FROM apart WHERE seq = ?", seq)
 
     def size_bytes(self, seq: int) -> int:
         return int(self._run(_SIZE, seq)[0][0])
 
     def delete(self, seq: int) -> None:
-        self._release(seq)
+        """The rest of its pack, if it is in one, become rows of their own."""
+        if pack := self.packs.holding(seq):
+            whole = self.packs.read(pack)
+            self.packs.delete([pack])
+            self.put(*(whole.row(other) for other in pack.seqs if other != seq))
+        else:
+            self._delete_row(seq)
+
+    def discard(self, seq: int) -> tuple[int, int]:
+        """Delete a row that may be damaged, or its whole pack. Returns the span of their numbers."""
+        self._delete_row(seq)
+        return self.packs.discard(seq) or (seq, seq + 1)
+
+    def _delete_row(self, seq: int) -> None:
+        self._bodies.release([seq])
         self._run("DELETE FROM records WHERE seq = ?", seq)
 
-    def _agreed(self, query: str, tree: str, other_tree: str, *arguments: object) -> list[Any]:
-        found = self._run(query.format(tree), *arguments)
-        if found != self._run(query.format(other_tree), *arguments):
-            raise Damaged("two indexes differ")
-        return found
 
-    def _run_on_rows(self, template: str, width: int, fields: list[object]) -> list[Any]:
-        """Rows of zeros pad them to one of a few counts, as a statement takes longer to compile than to run.
-
-        Give a bytearray for a blob, since `sqlite3` looks for an adapter for each `bytes`.
-        """
-        count = len(fields) // width
-        count += -count % (1 << max(0, count.bit_length() - 2))
-        return self._run(_statement(template, width, count), *fields, *bytes(width * count - len(fields)))
-
-    def _run(self, statement: str, *arguments: object) -> list[Any]:
-        try:
-            return self._db.execute(statement, arguments).fetchall()
-        except (sqlite3.Error, UnicodeDecodeError, MemoryError) as error:
-            raise _meaning_of(error) from error
-
-
-@cache
-def _statement(template: str, width: int, count: int) -> str:
-    return template.format(",".join([f"({','.join('?' * width)})"] * count))
-
-
-def _meaning_of(error: Exception) -> Damaged | OSError:
-    name = getattr(error, "sqlite_errorname", type(error).__name__)
-    return Damaged(name) if name.startswith(_DAMAGE) else OSError(str(error) or "out of memory")
-
-
-def _connect(path: Path) -> sqlite3.Connection:
-    with path.open("rb") as file:
-        if file.read(100)[_WRITE_VERSION_AT:][:1] > bytes([_WAL_VERSION]):
-            raise Damaged("the header is wrong")
-    with contextlib.suppress(FileNotFoundError):  # a commit whose sync failed may be whole in the cache alone
-        DiskFolder(path.parent).uncache(f"{path.name}-wal")
-    try:
-        return sqlite3.connect(path, timeout=1, isolation_level=None, check_same_thread=False)
-    except (sqlite3.Error, MemoryError) as error:
-        raise _meaning_of(error) from error
-
-
-def _batches(items: Sequence[T]) -> list[Sequence[T]]:
-    return [items[at : at + BATCH_ROWS] for at in range(0, len(items), BATCH_ROWS)]
-
-
-def _row_of(seq: int, key: object, due: object, checked: object) -> Row:
-    row = _verified(checked, Row, seq)
+def _row_of(seq: int, key: object, due: object, stored: object) -> Row:
+    row = verified(stored, Row, seq)
     if (row.seq, row.key, row.due) != (seq, key, due):
         raise Damaged("a row is filed wrongly")
     return row
-
-
-def _checked(item: Row | State) -> bytearray:
-    data = _encode(item)
-    return bytearray(xxhash.xxh3_64_digest(data) + data)
-
-
-def _verified(checked: object, kind: type[T], seq: int | None) -> T:
-    if not isinstance(checked, bytes) or xxhash.xxh3_64_digest(checked[8:]) != checked[:8]:
-        raise Damaged("a checksum is wrong", seq)
-    try:
-        return msgspec.msgpack.decode(checked[8:], type=kind)
-    except msgspec.ValidationError:
-        raise Damaged("one table leads to another's row") from None

@@ -6,13 +6,15 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
-from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, Damaged, HistoryFile
+from tallyhouse.storage.history_database import Damaged
+from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, HistoryFile
 from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
 
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
 STEP_BYTES = 8 << 20  # deleted in one commit, which moves as much again through the WAL. Passed by one row.
 STEP_ROWS = 1024
 SINGLE_ROWS = 64  # of those, that are left for large rows and drop orders
+PACK_ROWS = 8  # that a pack counts as
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
 ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
@@ -115,6 +117,7 @@ def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]
 
 def expire(step: Step, now: float) -> None:
     """Delete what has expired or been dropped, until the step is full."""
+    step.rows += PACK_ROWS * step.file.packs.delete_due(now, STEP_ROWS // PACK_ROWS)
     step.rows += step.file.delete_small_due(now, STEP_ROWS - SINGLE_ROWS)
     while not step.is_full and (row := step.file.first_due(now)):
         if row.key.startswith(DROP):
@@ -127,8 +130,15 @@ def drop(step: Step, prefix: bytes, before: int) -> None:
     """Delete the rows with this prefix and a lower number, until the step is full."""
     start = prefix
     while page := step.file.keys(start, _after(prefix), PAGE_ROWS):
-        for seq in (seq for _, seq in page if seq < before):
-            step.delete(seq)
+        seqs = [seq for _, seq in page if seq < before]
+        packs = {pack.first: pack for pack in step.file.packs.holding_all(seqs).values()}.values()
+        whole = [each for each in packs if each.stop <= before and each.is_under(prefix)]
+        step.file.packs.delete(whole)
+        step.rows += PACK_ROWS * len(whole)
+        gone = {seq for pack in whole for seq in pack.seqs}
+        for seq in seqs:
+            if seq not in gone:
+                step.delete(seq)
             if step.is_full:
                 return
         start = page[-1][0] + b"\0"

@@ -1,0 +1,198 @@
+"""Stores a run of like records as one row, with one checksum and one expiry.
+
+A record in a **pack** costs two narrow index entries, where a row of its own costs five and a checksum. It
+keeps its key and number, so nothing outside the file can tell, and replicas need not pack alike. A pack
+expires or is dropped whole. Anything else that changes one of its records first takes it apart.
+"""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import chain, groupby
+from operator import attrgetter
+
+from msgspec import Struct
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
+from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
+from tallyhouse.wire.history import DROP, JOB_BYTES, Record, Row
+
+LEAST_RECORDS = 4
+MOST_RECORDS = 32  # all of which are read for any one
+
+PACKS_SCHEMA = [
+    "CREATE TABLE packs (first INTEGER PRIMARY KEY, stop INTEGER, due REAL, checked BLOB)",
+    "CREATE INDEX packs_again ON packs (first, stop)",
+    "CREATE INDEX packs_by_due ON packs (due)",
+    "CREATE TABLE packed (key BLOB PRIMARY KEY, seq INTEGER) WITHOUT ROWID",
+    "CREATE INDEX packed_again ON packed (key, seq)",
+]
+_KEY_TREES = "INDEXED BY sqlite_autoindex_packed_1", "INDEXED BY packed_again"
+_KEYS = "SELECT key, seq FROM packed {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+_FROM = "SELECT first, stop FROM packs {} WHERE first >= ? ORDER BY first LIMIT ?"
+_BELOW = "SELECT first, stop FROM packs {} WHERE first < ? ORDER BY first DESC LIMIT ?"
+_LOAD = "SELECT first, stop, due, checked FROM packs WHERE first IN "
+_NEAREST = _LOAD + "(SELECT (SELECT max(first) FROM packs WHERE first <= column1) FROM (VALUES {}))"
+_DUE = _LOAD + "(SELECT first FROM packs INDEXED BY packs_by_due WHERE due <= ? LIMIT ?)"
+_PUT = "INSERT OR FAIL INTO packs SELECT * FROM (VALUES {}) WHERE column1"
+_PUT_KEYS = "INSERT OR FAIL INTO packed SELECT * FROM (VALUES {}) WHERE column2"
+_DELETE = "DELETE FROM packs WHERE first IN (VALUES {})"
+_DELETE_KEYS = "DELETE FROM packed WHERE key IN (VALUES {})"
+
+
+class Pack(Struct, array_like=True):
+    first: int  # its records are numbered from here
+    expires: float
+    keys: list[bytes]
+    bodies: list[bytes]  # none, if they are large
+    place: Place | None = None  # and stored apart
+
+    @property
+    def stop(self) -> int:
+        return self.first + len(self.keys)
+
+    @property
+    def seqs(self) -> range:
+        return range(self.first, self.stop)
+
+    def is_under(self, prefix: bytes) -> bool:
+        return all(key.startswith(prefix) for key in self.keys)
+
+    def row(self, seq: int) -> Row:
+        at = seq - self.first
+        return Row(seq, self.keys[at], self.bodies[at], self.expires, self.expires)
+
+
+def packed(records: list[Record]) -> tuple[list[Pack], list[Record]]:
+    """The packs that these records could make, and the other records."""
+    packs, others = list[Pack](), list[Record]()
+    for _, alike in groupby(records, attrgetter("expires")):
+        if len(run := list(alike)) < LEAST_RECORDS:
+            others += run
+            continue
+        count = -(-len(run) // MOST_RECORDS)
+        for place in range(count):
+            some = run[len(run) * place // count : len(run) * (place + 1) // count]
+            if pack := _pack_of(some):
+                packs.append(pack)
+            else:
+                others += some
+    return packs, others
+
+
+def _pack_of(records: list[Record]) -> Pack | None:
+    """They must be one job's, with numbers in a row."""
+    keys, bodies = [each.key for each in records], [each.body for each in records]
+    pack, job = Pack(records[0].seq, records[0].expires, keys, bodies), min(keys)[:JOB_BYTES]
+    is_one_jobs = any(job) and job < DROP and max(keys).startswith(job)
+    are_in_a_row = [each.seq for each in records] == list(pack.seqs)
+    return pack if is_one_jobs and are_in_a_row and max(map(len, bodies)) < LARGE_BYTES else None
+
+
+class Packs:
+    def __init__(self, database: Database, bodies: Bodies) -> None:
+        self._db, self._bodies = database, bodies
+        self._cached: Pack | None = None  # the last that was read
+        self._may_have_any = bool(self._spans(_FROM, 0, 1))
+
+    def forget_cache(self) -> None:
+        self._cached = None
+
+    def has_cached(self, seq: int) -> bool:
+        return self._cached is not None and seq in self._cached.seqs
+
+    def put(self, packs: list[Pack]) -> None:
+        self._may_have_any |= bool(packs)
+        large = [pack for pack in packs if sum(map(len, pack.bodies)) >= LARGE_BYTES]
+        rows = [Row(each.first, each.keys[0], encode(each.bodies), 0.0, each.expires) for each in large]
+        for pack, place in zip(large, self._bodies.add(rows), strict=True):
+            pack.bodies, pack.place = [], place
+        for some in batches(packs):
+            fields = [(pack.first, pack.stop, pack.expires, checked(pack)) for pack in some]
+            self._db.run_on_rows(_PUT, 4, list(chain.from_iterable(fields)))
+        seqs = list(chain.from_iterable(pack.seqs for pack in packs))
+        for keys, theirs in zip(batches(_keys_of(packs)), batches(seqs), strict=True):
+            self._db.run_on_rows(_PUT_KEYS, 2, list(chain.from_iterable(zip(keys, theirs, strict=True))))
+
+    def holding(self, seq: int) -> Pack | None:
+        return self._cached if self.has_cached(seq) else self.holding_all([seq]).get(seq)
+
+    def holding_all(self, seqs: list[int]) -> dict[int, Pack]:
+        """The pack of each of these numbers that has one."""
+        found: dict[int, Pack] = {}
+        for some in batches(seqs) if self._may_have_any else ():
+            packs = [_verified(*row) for row in self._db.run_on_rows(_NEAREST, 1, [*some])]
+            packs.sort(key=attrgetter("first"))
+            stops = [pack.stop for pack in packs]
+            for seq in some:
+                if (at := bisect_right(stops, seq)) < len(packs) and packs[at].first <= seq:
+                    found[seq] = packs[at]
+        return found
+
+    def read(self, pack: Pack) -> Pack:
+        """With its bodies."""
+        if pack.place and not pack.bodies:
+            if (data := self._bodies.read(pack.place)) is None:
+                raise Damaged("a pack's bodies are wrong or missing", pack.first)
+            pack = replace(pack, bodies=decode(data, type=list[bytes]))
+        self._cached = pack
+        return pack
+
+    def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
+        return self._db.agreed(_KEYS, *_KEY_TREES, start, end, limit) if self._may_have_any else []
+
+    def seqs(self, start: int, stop: int, limit: int) -> list[int]:
+        """At least the first `limit` in this range, if there are so many."""
+        if not self._may_have_any:
+            return []
+        spans = self._spans(_BELOW, start, 1) + self._spans(_FROM, start, 1 + limit // MOST_RECORDS)
+        seqs = [seq for first, end in spans for seq in range(max(first, start), min(end, stop))]
+        has_more = 0 < len(seqs) < limit
+        return seqs + self.seqs(seqs[-1] + 1, stop, limit - len(seqs)) if has_more else seqs
+
+    def seqs_below(self, stop: int, limit: int) -> list[int]:
+        spans = self._spans(_BELOW, stop, 1 + limit // LEAST_RECORDS)
+        return [seq for first, end in spans for seq in range(first, min(end, stop))]
+
+    def delete_due(self, now: float, limit: int) -> int:
+        """Returns how many packs."""
+        packs = [_verified(*row) for row in self._db.run(_DUE, now, limit)] if self._may_have_any else []
+        if any(pack.expires > now for pack in packs):
+            raise Damaged("the expiry index of packs is wrong")
+        self.delete(packs)
+        return len(packs)
+
+    def delete(self, packs: list[Pack]) -> None:
+        for keys in batches(_keys_of(packs)):
+            self._db.run_on_rows(_DELETE_KEYS, 1, [*keys])
+        if packs:
+            self._delete_rows([pack.first for pack in packs])
+
+    def discard(self, seq: int) -> tuple[int, int] | None:
+        """Delete this number's pack without reading it, which takes a search of the whole index."""
+        for first, stop in self._spans(_BELOW, seq + 1, 1):
+            if seq < stop:
+                self._db.run("DELETE FROM packed WHERE seq >= ? AND seq < ?", first, stop)
+                self._delete_rows([first])
+                return first, stop
+        return None
+
+    def _delete_rows(self, firsts: list[int]) -> None:
+        self._cached = None
+        self._bodies.release(firsts)
+        self._db.run_on_rows(_DELETE, 1, [*firsts])
+
+    def _spans(self, query: str, seq: int, limit: int) -> list[tuple[int, int]]:
+        return self._db.agreed(query, "NOT INDEXED", "INDEXED BY packs_again", seq, limit)
+
+
+def _keys_of(packs: list[Pack]) -> Sequence[bytearray]:
+    return list(map(bytearray, chain.from_iterable(pack.keys for pack in packs)))
+
+
+def _verified(first: int, stop: object, due: object, stored: object) -> Pack:
+    pack = verified(stored, Pack, first)
+    if (pack.first, pack.stop, pack.expires) != (first, stop, due):
+        raise Damaged("a pack is filed wrongly")
+    return pack
