@@ -6,6 +6,7 @@ replies in hand, this replica's first, speak between them for every number that 
 
 import asyncio
 import contextlib
+import math
 import shutil
 import time
 from collections.abc import Callable
@@ -37,6 +38,7 @@ from tallyhouse.wire.history import (
 
 WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
+MANY_RECORDS = 100  # added at once. While there are readers, the disk's thread takes them in without delay.
 STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves the disk to the log
 RETRY_S = 0.2
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
@@ -56,7 +58,8 @@ class Archive:
         self._history = History(folder / f"shard-{group}", owner_of(cluster, group))
         self.healer = Healer(self._history, peers, self._on_disk)
         self._disk = ThreadPoolExecutor(1, "history")
-        self._crowded = asyncio.Event()
+        self._crowded, self._is_piling_up = asyncio.Event(), asyncio.Event()
+        self._read_at = -math.inf
         self._write_error = ""
         self._wrote_at = time.monotonic()
         self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
@@ -110,6 +113,8 @@ class Archive:
         self._history.add(records, may_shed=self._is_stuck)
         if self._history.pending_bytes >= WRITE_EARLY_BYTES and not self._write_error:
             self._crowded.set()
+        if len(records) >= MANY_RECORDS and time.monotonic() < self._read_at + WRITE_EVERY_S:
+            self._is_piling_up.set()
 
     def skip_to(self, seq: int) -> None:
         """Note that records up to `seq` exist. Those that are not here will be copied."""
@@ -133,10 +138,12 @@ class Archive:
         self._wrote_at = time.monotonic()  # reading the log may have taken a while
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_writing())
+            tasks.create_task(self._keep_up())
             tasks.create_task(self._keep_healing())
 
     async def answer(self, call: HistoryCall, patience_s: float | None = None) -> HistoryReply:
         """This replica's own evidence. A failed or stalled disk has none."""
+        self._read_at = time.monotonic()
         if isinstance(call, Copy) and not self._is_stuck:  # no reader waits for it
             patience_s = patience_s or STALL_S
         try:
@@ -231,6 +238,13 @@ class Archive:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(STEP_PAUSE_S if more_due else WRITE_EVERY_S):
                     await self._crowded.wait()
+
+    async def _keep_up(self) -> None:
+        while await self._is_piling_up.wait():
+            self._is_piling_up.clear()
+            if not self._write_error:
+                with contextlib.suppress(OSError):  # the next write raises the alarm
+                    await self._on_disk(self._history.take_in)
 
     def _write(self, now: float, has_chores: bool) -> bool:
         if has_chores:
