@@ -3,7 +3,7 @@
 import random
 from collections import Counter
 from collections.abc import Callable, Mapping
-from itertools import takewhile, zip_longest
+from itertools import groupby, takewhile, zip_longest
 from operator import attrgetter
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
@@ -207,13 +207,13 @@ class Fleet:
         fitting: list[Open] = []
         places: Counter[int] = Counter()
         stopped: set[int] = set()
-        for opening in opens:
-            job = self._machine.jobs[opening.job]
-            if _bound_version(job, places[job.id]) != _bound_version(job, 0):
+        for opening, alike in groupby(opens):
+            job, count = self._machine.jobs[opening.job], len(list(alike))
+            fit = 0 if job.id in stopped else _count_fitting(job, places[job.id], count)
+            fitting += [opening] * fit
+            places[job.id] += fit
+            if fit < count:
                 stopped.add(job.id)
-            if job.id not in stopped:
-                fitting.append(opening)
-                places[job.id] += 1
         return fitting
 
     def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
@@ -239,6 +239,15 @@ def _usable_by(spec: JobSpec, need: Need, count: Callable[[Need], int]) -> int:
     if any(theirs < part.floor_count for theirs, part in tags):
         return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
     return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))
+
+
+def _count_fitting(job: Job, place: int, count: int) -> int:
+    """Of so many inputs from this place in its queue: those before the first that its head is unlike."""
+    versions = [each.version for each in job.queue[place : place + count]]
+    if versions and versions.count(job.queue[0].version) == count:
+        return count
+    unlike = (n for n in range(count) if _bound_version(job, place + n) != _bound_version(job, 0))
+    return next(unlike, count)
 
 
 def _bound_version(job: Job, place: int) -> str | None:

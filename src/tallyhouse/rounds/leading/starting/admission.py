@@ -61,7 +61,7 @@ from tallyhouse.wire.mesh import Claim, Supply
 
 ENTRY_OPENS = 200  # rounds, or panels' tags
 SMALL_SEATS = 16
-SMALL_OPENS = 2  # of so few seats, opened together, that count as one of those
+SMALL_OPENS = 4  # of so few seats, opened together, that count as one of those
 TURNS = 2  # at least, that each job in line has in one entry's openings
 SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
@@ -368,9 +368,9 @@ class Admission:
         """How many small rounds a head opens with the one that it just has: its part of those that fit."""
         spec, opened = job.spec, self._opened_by_job[job.id] + 1
         supply, demand = self._supply(job, spec, need), self._demand.get(need.untimed)
-        is_plain = spec.fanout <= SMALL_SEATS and not (
-            spec.panel or (supply.claims and self._rivals_of(job, need))
-        )
+        claims = (rival.claim for rival in self._rivals_of(job, need))  # some are for its own waiting seats
+        is_contested = any(claim.job or claim.priority > spec.priority for claim in claims)
+        is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_contested)
         if (
             demand is None
             or not is_plain
