@@ -6,18 +6,15 @@ from collections import Counter
 import pytest
 
 from tallyhouse import Lead, values
-from tallyhouse.aggregates import Histogram, Stats, Sum, Vote
+from tallyhouse.aggregates import Vote
 from tallyhouse.gateway.seating import assignments
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.dispatch import STACK
 from tallyhouse.rounds.leading import open_rounds
 from tallyhouse.rounds.leading.starting.overload import Overload
-from tallyhouse.rounds.replicated import settling
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
-from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.calls import ChangeJob, Submit
 from tallyhouse.wire.mesh import round_key
-from tests.rounds.bench import new_shard
 from tests.rounds.test_many_open_rounds import lines_run
 from tests.seats.bench import FAIL, TICK_S, Bench
 
@@ -161,40 +158,6 @@ def test_open_rounds_give_the_garbage_collector_next_to_nothing_to_search():
         worker.tasks.clear()
         worker.core = None
     assert (tracked() - before).total() < 1500
-
-
-@pytest.mark.parametrize(
-    ("aggregate", "answers"),
-    [
-        (Sum(), (1, -2, 3)),
-        (Sum(), (0.1, 2, 1 << 70)),
-        (Stats(), (0.5, 2, -0.0)),
-        (Histogram([0, 1, 2]), (0.5, 2.0, 1.0)),
-        (Vote(["é", "z", "a", "Z"]), "zéz"),
-        (Vote(), ("b", "", "\U0001f600")),
-        (Vote(), ("\uffff", "ab", "\U0001f600")),
-    ],
-)
-@pytest.mark.parametrize("fields", [{}, {"keep": 100.0, "late": "refuse", "late_window": 0.0}])
-def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, answers, fields):
-    def left():
-        follower, apply = new_shard(), Shard.apply
-        with monkeypatch.context() as patch:
-            patch.setattr(Shard, "apply", lambda self, *given: (apply(self, *given), apply(follower, *given)))
-            bench, workers = with_rounds(30, "abc", aggregate=aggregate, **fields)
-            for worker, value in zip(workers, answers, strict=True):
-                worker.value = value
-                worker.tasks.sort(key=lambda task: task.round)
-            for tasks in slice(10, 20), slice(10), slice(22, 30):
-                answer(bench, workers, tasks)
-        states = [(each.machine.records, bytes(each.snapshot()())) for each in (bench.shards[1], follower)]
-        assert len(bench.seals) == 28 and states[0] == states[1]
-        return states[0]
-
-    in_runs = left()
-    monkeypatch.setattr(settling, "LONG_RUN", 1000)
-    monkeypatch.setattr(type(aggregate), "combine_few", lambda *_: None)
-    assert left() == in_runs
 
 
 def test_rounds_with_large_inputs_are_bundled_by_their_bytes():

@@ -31,6 +31,10 @@ def question_of(input_hash: bytes, key: str | None, version: str | None) -> byte
     return short_hash(input_hash, key, version)
 
 
+def questions_of(rounds: list[tuple[bytes, str | None, str | None]]) -> list[bytes]:
+    return [hashlib.sha256(data).digest()[:HASH_BYTES] for data in map(encode, rounds)]
+
+
 def has_judges(seal: SealRecord, version: str | None, needs: Collection[str] | None) -> bool:
     """UNDECIDED and None stand for any. A seal that does not say is given the benefit of the doubt."""
     has_version = version == UNDECIDED or seal.graded_by in (version, UNDECIDED)

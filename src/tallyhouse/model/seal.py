@@ -134,6 +134,10 @@ def name_mark(worker: int, name: str) -> bytes:
 
 def digest_of(seal: SealRecord) -> bytes:
     """SHA-256 over every other field that the seal was stored with."""
+    return hashlib.sha256(digested(seal)).digest()
+
+
+def digested(seal: SealRecord) -> bytes:
     if seal.result is not None and len(seal.result) > RESULT_BYTES:
         seal = msgspec.structs.replace(seal, result=reference_to(hashlib.sha256(seal.result).digest()))
     fields = msgspec.structs.astuple(seal)
@@ -149,7 +153,7 @@ def digest_of(seal: SealRecord) -> bytes:
             stored = stored[:-1]
     elif stored[_FORMAT_4_END:] == _FORMAT_4_DEFAULTS:
         stored = stored[:_FORMAT_4_END]
-    return hashlib.sha256(msgspec.msgpack.encode(stored)).digest()
+    return msgspec.msgpack.encode(stored)
 
 
 class KeptValues(Struct, array_like=True):

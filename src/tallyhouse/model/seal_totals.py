@@ -28,8 +28,11 @@ class SealTotals(Struct):
             count = len(list(alike))
             self.short += count * (status == "short")
             self.partial += count * (status == "partial")
-            add_to(self.seconds, elapsed, count)
-            add_to(self.shares, elapsed / deadline, count)
+            self.add_time(elapsed, deadline, count)
+
+    def add_time(self, elapsed: float, deadline: float, count: int) -> None:
+        add_to(self.seconds, elapsed, count)
+        add_to(self.shares, elapsed / deadline, count)
 
 
 def add_to(histogram: Histogram, value: float, count: int = 1) -> None:

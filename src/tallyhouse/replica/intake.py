@@ -29,8 +29,9 @@ from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.replicated.bulk import submits
 from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
-from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, Reuse
+from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, NewKeys, Reuse
 from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
@@ -54,6 +55,7 @@ from tallyhouse.wire.mesh import round_key
 
 RECOUNT_S = 0.05
 DISK_WAIT_S = 5.0
+MANY_KEYS = 32  # new ones, which are logged in columns. Fewer may open in the entry that submits them.
 LOOKUPS = 3  # that answer none of a batch, before it is sent back
 REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and is then sent back
 
@@ -196,6 +198,8 @@ class Intake:
     ) -> list[Outcome]:
         """A call that the shard sends back, since its key changed after the lookup, is looked up again."""
         outcomes = await self._look_up_and_log(job_id, calls, stale)
+        if set(map(type, outcomes)) == {int}:
+            return outcomes
         for call, outcome in zip(calls, outcomes, strict=True):
             if isinstance(outcome, Stale):
                 stale[stem_of(call.request)] = outcome
@@ -223,6 +227,11 @@ class Intake:
         steps: list[Step] = []
         stamping = []
         refusals = _Refusals(partial(self._refusal, job), spool_refusal(machine.jobs, self._archive))
+        like = CheckedSubmit(calls[0], checked, searched=searched, may_spool=not refusals.of_spool)
+        are_new = len(calls) >= MANY_KEYS and not (found or stale) and self._leader() is leader
+        if are_new and (batch := self._as_one(job, like, calls, labels, refusals)):
+            answer, _ = await self._commit([batch, None])
+            return list(map(_outcome, answer if isinstance(answer, list) else [answer] * len(calls)))
         for call, label in zip(calls, labels, strict=True):
             step: Step | None = stale.get(stem_of(call.request)) if stale else None
             if step is None and (call.resent or call.raw_hash or call.replace or label in found):
@@ -246,6 +255,15 @@ class Intake:
         return [
             _outcome(next(answers)) if isinstance(step, CheckedSubmit | Reuse) else step for step in steps
         ]
+
+    def _as_one(
+        self, job: Job, like: CheckedSubmit, calls: list[Submit], labels: list[bytes], refusals: _Refusals
+    ) -> NewKeys | None:
+        """For new keys, if each would only be logged."""
+        if like.call.resent or like.call.raw_hash or like.call.replace:
+            return None
+        batch = submits.in_columns(like, calls) if self._ask(job, like, refusals) is like else None
+        return batch if batch and submits.all_fit(self._shard.machine.jobs, batch, labels) else None
 
     async def _step(
         self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int, refusals: _Refusals

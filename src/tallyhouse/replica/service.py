@@ -9,6 +9,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.model.clock import ReplicaClock
+from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.recent import RecentSeals
@@ -112,6 +113,10 @@ class StoredShard(Shard):
         if (term := self._coming_term) is not None:
             self._coming_term = None
             super().lead(term, now)
+
+    def _seals_of(self, entry: Entry) -> list[SealRecord]:
+        """One of each run is enough to wake its readers, who find the rest in `recent`."""
+        return entry.seals
 
     def wake_at(self) -> float:
         return super().wake_at() if self._coming_term is None else -math.inf

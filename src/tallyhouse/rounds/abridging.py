@@ -5,6 +5,7 @@ a few vectors is derived. One joins bytes and the other adds and divides in a fi
 gets the same, and a checksum shows that it has.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire.mesh import round_key
 
 LEAST_BYTES = 16 << 10  # of result, for each value
+MANY_ROUNDS = 16  # with news of their seats, past which those that share it log it once
 MOST_VECTORS = 4  # more take longer to add than their mean takes to send
 
 
@@ -30,7 +32,13 @@ def abridged(entry: Entry, rounds: Mapping[int, Round]) -> Entry:
             aggregate = rounds[round_key(seal.job_id, seal.round)].spec.aggregate
             if _is_cheap(aggregate, count):
                 seals[place], derived[place] = replace(seal, result=b""), xxh3_64_intdigest(seal.result)
-    return replace(entry, seals=seals, derived=derived)
+    logged = replace(entry, seals=seals, derived=derived)
+    if len(entry.seats) >= MANY_ROUNDS:
+        alike: dict[int, list[int]] = defaultdict(list)
+        for key, seats in entry.seats.items():
+            alike[id(seats)].append(key)
+        logged.seats, logged.alike_seats = {}, [(entry.seats[keys[0]], keys) for keys in alike.values()]
+    return logged
 
 
 def derive(entry: Entry, rounds: Mapping[int, Round], sheets: Mapping[int, RoundResults]) -> None:

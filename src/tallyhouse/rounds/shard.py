@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from itertools import groupby
 from operator import attrgetter
@@ -18,7 +18,7 @@ from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, decode_entry
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, NewKeys, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
 
@@ -74,11 +74,24 @@ class Shard:
         self.clock.at_least(decoded.clock, now)
         answers = self.machine.apply(decoded)
         self._surroundings.marks.prepare(decoded.names, self.machine.names)
-        self.seals += decoded.seals
+        self.seals += self._seals_of(decoded)
         if self.leader:
             self.leader.applied(decoded, answers, self.clock.read(now))
             for job_id, seals in groupby(decoded.seals, attrgetter("job_id")):
                 self._count(job_id, [seal for seal in seals if not seal.cancelled])
+            for place, alike in decoded.alike.items():
+                self._count_alike(decoded.seals[place], alike.elapsed)
+
+    def _seals_of(self, entry: Entry) -> list[SealRecord]:
+        return entry.all_seals()
+
+    def _count_alike(self, like: SealRecord, elapsed: list[float]) -> None:
+        self.counters[f"seals_{like.status}"] += len(elapsed)
+        self.counters["results_fresh"] += like.fresh * len(elapsed)
+        self.counters["seal_seconds"] += sum(elapsed)
+        if job := self.machine.jobs.get(like.job_id):
+            for seconds, count in Counter(elapsed).items():
+                self.seal_totals[job.spec.team].add_time(seconds, like.deadline, count)
 
     def _count(self, job_id: int, seals: list[SealRecord]) -> None:
         counters, statuses = self.counters, [seal.status for seal in seals]
@@ -136,7 +149,7 @@ class Shard:
             entry.names = self.machine.names.news(entry.names, entry.clock)
         entry.numbering = self.machine.numbering
         data = encode(abridged(entry, self.machine.open))
-        if not (entry.notes or entry.trails) and all(type(each) is CheckedSubmit for each in entry.commands):
+        if not (entry.notes or entry.trails) and set(map(type, entry.commands)) <= {CheckedSubmit, NewKeys}:
             self._proposed = data, entry
         return data
 

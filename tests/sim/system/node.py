@@ -217,7 +217,7 @@ class Node(Machine):
                 uncounted_s = shard.machine.stood_still  # which a seal's start includes
                 decision = Decision(at, entry.clock + uncounted_s)
                 seen.openings.setdefault((opening.job, opening.started + uncounted_s), decision)
-            for seal in entry.seals:
+            for seal in entry.all_seals():
                 uncounted_s = shard.machine.open[round_key(seal.job_id, seal.round)].stood_still
                 seen.sealings.setdefault(seal.digest, Decision(at, entry.clock + uncounted_s))
             self.world.on_entry(self.name, entry)

@@ -29,6 +29,9 @@ def in_bursts(monkeypatch):
     monkeypatch.setattr(Clients, "_submit", lambda self: asyncio.gather(*(submit(self) for _ in range(7))))
     monkeypatch.setattr(assignments, "ADOPTED_ROUNDS", 5)
     monkeypatch.setattr(open_rounds, "ENTRY_TAKEOVERS", 3)
+    for least in "rounds.leading.closing.stencil.LEAST_SEALS", "rounds.replicated.bulk.openings.LEAST_ROUNDS":
+        monkeypatch.setattr(f"tallyhouse.{least}", 2)
+    monkeypatch.setattr("tallyhouse.storage.history_packs.LEAST_RECORDS", 2)
 
 
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=pytest.mark.slow) for seed in range(4, 40)])

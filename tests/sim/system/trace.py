@@ -56,7 +56,7 @@ class Trace:
         self._splitters = defaultdict(lambda: Splitter(1 << 30))
 
     def entry(self, node, entry):
-        for seal in entry.seals:
+        for seal in entry.all_seals():
             if (seal.job_id, seal.round) == self._round:
                 self._note(f"{node} proposes the seal: {seal.status} by {seal.closed_by}")
 

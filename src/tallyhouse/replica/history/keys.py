@@ -42,7 +42,8 @@ async def latest(machine: Machine, archive: Archive, job: Job, labels: list[byte
         elif number in job.spool:  # history will remember it, once it has left the spool
             found[records.request_label(queued.request)] = Asked(number, queued.input_hash)
     wanted = [label for label in labels if label not in found and job.may_have_sealed(label)]
-    bodies = await archive.get([records.label_key(job.id, label) for label in wanted]) if wanted else []
+    prefix = records.label_key(job.id, b"")
+    bodies = await archive.get([prefix + label for label in wanted]) if wanted else []
     stored = {label: body for label, body in zip(wanted, bodies, strict=True) if body is not None}
     return found | {label: records.label_decoder.decode(body) for label, body in stored.items()}
 

@@ -7,7 +7,7 @@ from tallyhouse import limits
 from tallyhouse.rounds.replicated import records
 from tallyhouse.wire.history import Record
 
-MOST_SEALS = 16_384
+MOST_SEALS = 32_768
 MOST_BYTES = 32 * limits.MIB
 
 
@@ -35,8 +35,7 @@ class RecentSeals:
     def read(self, job: int, numbers: Iterable[int], max_bytes: int, clock: float) -> list[bytes]:
         """These rounds' seals, as far as they are here and fit. The first always fits."""
         bodies: list[bytes] = []
-        for number in numbers:
-            record = self._seals.get(records.seal_key(job, number))
+        for record in map(self._seals.get, records.seal_keys(job, numbers)):
             if record is None or record.expires <= clock:
                 break
             max_bytes -= len(record.body)

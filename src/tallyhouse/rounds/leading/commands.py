@@ -8,7 +8,7 @@ from msgspec.msgpack import encode
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.starting.admission import Admission
 from tallyhouse.rounds.leading.tending import ENTRY_BYTES
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry
+from tallyhouse.rounds.replicated.entry import CheckedSubmit, Command, Entry, NewKeys
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.wire.calls import ChangeJob, CreateJob
@@ -16,6 +16,7 @@ from tallyhouse.wire.calls import ChangeJob, CreateJob
 ENTRY_COMMANDS = 2000
 OPENS_AT_ONCE = 16  # of one job, in the entry that submits them
 ROUND_WEIGHT = 100  # bytes that a change counts as, for each round of its job that it may have to go through
+KEY_WEIGHT = 512  # bytes that each of a batch's new keys counts as, besides its input
 SUBMIT_BYTES = 200  # besides its input and key
 
 Change = CreateJob | ChangeJob
@@ -55,4 +56,6 @@ def _size_of(command: Command) -> int:
     """Roughly, in an entry."""
     if isinstance(command, CheckedSubmit) and not (command.earlier or command.call.meta):
         return len(command.call.input) + len(command.call.key or "") + SUBMIT_BYTES
+    if isinstance(command, NewKeys):
+        return sum(map(len, command.inputs)) + KEY_WEIGHT * len(command.keys)
     return len(encode(command))

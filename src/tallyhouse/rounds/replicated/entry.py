@@ -7,10 +7,11 @@ from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.rounds.replicated.records import seal_decoder
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Queued, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
-from tallyhouse.wire.mesh import SeatNote
+from tallyhouse.wire.mesh import SeatNote, round_key
 
 FORMAT = 6  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
@@ -42,6 +43,20 @@ class CheckedSubmit(Struct, tag=True):
     may_spool: bool = False  # the disk has room for it, should memory have none
 
 
+class NewKeys(Struct, tag=True):
+    """Stands for a submit of each of these keys, which are distinct. It is answered with a list."""
+
+    like: CheckedSubmit  # all that they share
+    keys: list[str]
+    inputs: list[bytes]
+    requests: list[bytes]
+    hashes: list[bytes]
+
+    @property
+    def job(self) -> int:
+        return self.like.call.job
+
+
 class Reuse(Struct, tag=True):
     """Gives a submit a round that its key has. It takes on the submit's owner, and if queued its version."""
 
@@ -68,7 +83,19 @@ class Unspool(Struct, tag=True):
     inputs: list[Queued]
 
 
-Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted | Unspool
+Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted | Unspool | NewKeys
+
+
+class Alike(Struct, array_like=True):
+    """More rounds of one seal's job, definition and version. Like it, they have every seat fresh."""
+
+    rounds: list[int]
+    elapsed: list[float]
+    seals: list[bytes]  # encoded, which is all that a replica needs of most
+    contributors: list[bytes]
+
+    def records(self) -> list[SealRecord]:
+        return list(map(seal_decoder.decode, self.seals))
 
 
 class Entry(Struct, array_like=True):
@@ -96,6 +123,17 @@ class Entry(Struct, array_like=True):
     trails: dict[int, Trail] = {}  # news of rounds that keep their values: see trails.py
     widened: list[int] = []  # rounds that get another wave
     derived: dict[int, int] = {}  # by place in `seals`: the checksum of a result that abridging.py left out
+    alike_seats: list[tuple[SeatLog | bytes, list[int]]] = []  # more of `seats`, each with its rounds
+    alike: dict[int, Alike] = {}  # by place in `seals`
+
+    def all_seals(self) -> list[SealRecord]:
+        return [*self.seals, *(seal for alike in self.alike.values() for seal in alike.records())]
+
+    def sealed_keys(self) -> list[int]:
+        keys = [round_key(seal.job_id, seal.round) for seal in self.seals]
+        for place, alike in self.alike.items():
+            keys += map(round_key(self.seals[place].job_id, 0).__add__, alike.rounds)
+        return keys
 
 
 _decoder = Decoder(Entry)
@@ -106,6 +144,10 @@ def decode_entry(data: bytes) -> Entry:
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(2 * limit)
     try:
-        return _decoder.decode(data)
+        entry = _decoder.decode(data)
     finally:
         sys.setrecursionlimit(limit)
+    while entry.alike_seats:
+        seats, keys = entry.alike_seats.pop()
+        entry.seats |= dict.fromkeys(keys, seats)
+    return entry

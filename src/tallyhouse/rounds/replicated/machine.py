@@ -29,11 +29,13 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds import abridging
 from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
+from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
     Answered,
     CheckedSubmit,
     Command,
     Entry,
+    NewKeys,
     Open,
     Reuse,
     Skip,
@@ -57,7 +59,7 @@ FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all re
 FREED_ROUND_SEATS = 2000  # with this many more for each round
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
 
-Answer = int | Job | TallyhouseError
+Answer = int | Job | TallyhouseError | list["Answer"]
 
 _NO_RUNS = memoryview(b"")
 
@@ -75,6 +77,7 @@ class Machine:
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
         self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
+        self.retiring_runs: dict[int, list[int]] = {}  # the rounds that one of those keys stands for
         self.seq = 0
         self.key_hash = 0  # of the records' keys in their order, from format 5
         self.is_astray = False  # its records have other numbers than those of the last entry's leader
@@ -128,7 +131,7 @@ class Machine:
             self._has_new_defaults = True
         self._store_names(self.names.tell(entry.names, self.clock))
         if self.jobs.originals:
-            sealing = [round_key(seal.job_id, seal.round) for seal in entry.seals]
+            sealing = entry.sealed_keys()
             given = [*_sheet.origins(entry.runs), *_sheet.spans_by_target(entry.runs)]
             self.jobs.originals.keep(
                 [*given, *entry.errors, *entry.seats, *entry.trails, *entry.widened, *sealing]
@@ -259,7 +262,17 @@ class Machine:
         times = started, spec.deadline, started + spec.deadline + spec.late_window
         job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
-        for asked in self.jobs.next_inputs(job, count):
+        inputs = self.jobs.next_inputs(job, count)
+        if version > 4 and openings.are_plain(job, inputs):
+            new = {each.key: each for each in openings.plain_rounds(job, inputs, opening, self.stood_still)}
+            self.rounds |= new
+            self.open.update(new)
+            self.sheets |= {
+                key: _sheet.RoundResults((cells, {}, _NO_RUNS), False, times, rules) for key in new
+            }
+            self.just_opened += new.values()
+            job.opened, job.awaits_workers, alike, inputs = job.opened + count, False, count, []
+        for asked in inputs:
             job.opened += 1
             if job.early and job.has_settled(job.opened):  # before the backup that the job was restored from
                 self.jobs.release(job.id, asked)
@@ -307,6 +320,12 @@ class Machine:
                 self._open(command.opening)
         return number
 
+    def _submit_all(self, batch: NewKeys) -> list[Answer]:
+        labels = records.key_labels(batch.keys)
+        if submits.all_fit(self.jobs, batch, labels):
+            return list(submits.queue_all(self.jobs, self.jobs[batch.job], batch, labels))
+        return list(map(self._command, submits.one_by_one(batch)))
+
     def _has_room(self, job: Job) -> bool:
         if self.jobs.format > 4:
             return job.room > 0
@@ -318,6 +337,8 @@ class Machine:
         try:
             if isinstance(command, CheckedSubmit):
                 return self._submit(command)
+            if isinstance(command, NewKeys):
+                return self._submit_all(command)
             if isinstance(command, Reuse):
                 return self.jobs.reuse(command, self.clock)
             if isinstance(command, Unspool):
@@ -348,13 +369,15 @@ class Machine:
         for place, (due, key) in enumerate(self.retiring):
             if job_of(key) == job.id and key in self.rounds:
                 self.retiring[place] = min(due, at), key
-                at += (self.rounds[key].spec.fanout + FREED_ROUND_SEATS) / FREED_SEATS_PER_S
+                count = len(self.retiring_runs.get(key, [key]))
+                at += count * (self.rounds[key].spec.fanout + FREED_ROUND_SEATS) / FREED_SEATS_PER_S
         heapq.heapify(self.retiring)
 
     def _retire_due(self) -> None:
         retiring, clock, keys = self.retiring, self.clock, []
         while retiring and retiring[0][0] < clock:
-            keys.append(heapq.heappop(retiring)[1])
+            key = heapq.heappop(retiring)[1]
+            keys += self.retiring_runs.pop(key, [key])
         for job_id, theirs in itertools.groupby(keys, job_of):
             self._retire(self.jobs[job_id], theirs)
 
@@ -421,11 +444,10 @@ class Machine:
         for worker, name, until in names:
             self._store(records.name_key(worker), name.encode(), until)
 
-    def _store_all(self, new: list[tuple[bytes, bytes, float]]) -> None:
+    def _store_all(self, keys: list[bytes], bodies: list[bytes], expires: float) -> None:
         """As `_store` does for each, from format 5."""
-        keys, bodies, expiries = zip(*new, strict=True)
-        self.records += map(Record, itertools.count(self.seq + 1), keys, bodies, expiries)
-        self.seq, self.key_hash = self.seq + len(new), zlib.crc32(b"".join(keys), self.key_hash)
+        self.records += map(Record, itertools.count(self.seq + 1), keys, bodies, itertools.repeat(expires))
+        self.seq, self.key_hash = self.seq + len(keys), zlib.crc32(b"".join(keys), self.key_hash)
 
     def _store(self, key: bytes, body: bytes, expires: float) -> None:
         self.seq += 1

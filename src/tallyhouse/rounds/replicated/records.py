@@ -2,6 +2,8 @@
 
 import math
 import struct
+from collections.abc import Iterable
+from functools import partial
 from typing import Literal
 
 import numpy as np
@@ -68,6 +70,14 @@ def seal_key(job: int, number: int) -> bytes:
 
 def detail_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"d", number)
+
+
+def seal_keys(job: int, numbers: Iterable[int]) -> list[bytes]:
+    return list(map(partial(_KEY.pack, job, b"s"), numbers))
+
+
+def detail_keys(job: int, numbers: Iterable[int]) -> list[bytes]:
+    return list(map(partial(_KEY.pack, job, b"d"), numbers))
 
 
 def ledger_key(job: int, number: int) -> bytes:
@@ -173,6 +183,10 @@ def request_label(request: bytes) -> bytes:
 
 def key_label(key: str) -> bytes:
     return b"k" + key.encode()
+
+
+def key_labels(keys: list[str]) -> list[bytes]:
+    return [b"k" + key.encode() for key in keys]
 
 
 def ledger_of(number: int, sheet: RoundResults, refusal: Code) -> bytes:

@@ -5,17 +5,18 @@ A job can seal thousands of rounds a second, so what its consecutive seals have 
 
 import heapq
 import math
-from collections.abc import Callable
-from itertools import groupby
+from collections.abc import Callable, Sequence
+from itertools import count, groupby
 from typing import TYPE_CHECKING
 
 from msgspec.msgpack import encode
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from tallyhouse.model.seal import VALUES_APART, Detail, KeptValues, SealRecord
 from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
-from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.bulk import seals as bulk
+from tallyhouse.rounds.replicated.entry import Alike, Entry
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
 from tallyhouse.wire.mesh import RETELL_S, round_key
@@ -36,7 +37,7 @@ class Settling:
         self,
         machine: "Machine",
         store: Callable[[bytes, bytes, float], None],
-        store_all: Callable[[list[tuple[bytes, bytes, float]]], None],
+        store_all: Callable[[list[bytes], list[bytes], float], None],
         store_names: Callable[[list[tuple[int, str, float]]], None],
     ) -> None:
         self._machine, self._store_names = machine, store_names
@@ -45,32 +46,50 @@ class Settling:
     def record(self, entry: Entry) -> None:
         machine = self._machine
         rounds = [machine.open.pop(seal.job_id << 32 | seal.round) for seal in entry.seals]
-        sealing = zip(rounds, entry.seals, entry.contributors, strict=True)
-        runs = [list(run) for _, run in groupby(sealing, lambda each: (each[1].job_id, id(each[0].spec)))]
+        sealing = list(zip(rounds, entry.seals, entry.contributors, strict=True))
+        long_runs = [self._with_alike(sealing[place], alike) for place, alike in entry.alike.items()]
+        others = (each for place, each in enumerate(sealing) if place not in entry.alike)
+        runs = [list(run) for _, run in groupby(others, lambda each: (each[1].job_id, id(each[0].spec)))]
         if entry.format > 3:
+            for long_run in long_runs:
+                self._keep_names(long_run.rounds)
+                rounds += long_run.rounds
             for run in runs:
-                self._keep_names(run)
+                self._keep_names([round_ for round_, _, _ in run])
             if min([round_.started + round_.spec.deadline for round_ in rounds]) + RETELL_S < entry.clock:
                 self._store_names(machine.names.retell(entry.clock))
+        for long_run, alike in zip(long_runs, entry.alike.values(), strict=True):
+            job, like = machine.jobs[long_run.like.job_id], long_run.like
+            self._seal_alike(job, long_run, entry)
+            machine.open_specs.add(long_run.rounds[0].spec, -len(long_run.rounds))
+            latest = [replace(like, elapsed=elapsed) for elapsed in alike.elapsed[-RECENT_ROUNDS:]]
+            _tally(job, [like, *latest], entry.format)
         for run in runs:
             job, spec = machine.jobs[run[0][1].job_id], run[0][0].spec
-            may_be_plain = len(run) >= LONG_RUN and entry.format > 4 and not (spec.every or spec.keep_values)
-            for are_plain, some in groupby(run, _is_plain) if may_be_plain else [(False, iter(run))]:
-                if are_plain and not job.early_labels and job.state != "deleted":
-                    self._seal_plain(job, list(some), entry.clock)
-                else:
-                    self._seal(job, list(some), entry)
+            if len(run) >= LONG_RUN and entry.format > 5 and _are_alike(run):
+                theirs, seals, people = zip(*run, strict=True)
+                self._seal_alike(job, bulk.Run(seals[0], theirs, list(map(encode, seals)), people), entry)
+            else:
+                self._seal(job, run, entry)
             machine.open_specs.add(spec, -len(run))
             _tally(job, [seal for _, seal, _ in run], entry.format)
 
-    def _keep_names(self, run: list[Sealing]) -> None:
+    def _with_alike(self, first: Sealing, alike: Alike) -> bulk.Run:
+        round_, seal, contributors = first
+        rounds = map(self._machine.open.pop, map(round_key(seal.job_id, 0).__add__, alike.rounds))
+        return bulk.Run(
+            seal, [round_, *rounds], [encode(seal), *alike.seals], [contributors, *alike.contributors]
+        )
+
+    def _keep_names(self, rounds: Sequence[Round]) -> None:
         """For as long as these rounds' contributor lists, whose time counts from the seal, however late."""
-        machine, spec = self._machine, run[0][0].spec
-        job, for_outcomes = machine.jobs[run[0][1].job_id], spec.late_window + records.OUTCOME_MEMORY_S
+        machine, spec = self._machine, rounds[0].spec
+        job, for_outcomes = machine.jobs[rounds[0].key >> 32], spec.late_window + records.OUTCOME_MEMORY_S
         kept_s = max(for_outcomes, min(spec.contributors_kept_s, spec.keep or math.inf))
-        if (early_s := job.latest_due - machine.clock) > 0 and not _are_next(job, run):
+        is_long = len(rounds) >= LONG_RUN and machine.jobs.format > 5  # and may be recorded in another order
+        if (early_s := job.latest_due - machine.clock) > 0 and (is_long or not _are_next(job, rounds)):
             kept_s += 2 ** math.ceil(math.log2(early_s))  # so that it seldom has to rise again
-        for held_s in dict.fromkeys([round_.held_s for round_, _, _ in run]):
+        for held_s in dict.fromkeys([round_.held_s for round_ in rounds]):
             self._store_names(machine.names.keep_for(max(spec.deadline, held_s) + kept_s, machine.clock))
 
     def _seal(self, job: Job, run: list[Sealing], entry: Entry) -> None:
@@ -124,72 +143,50 @@ class Settling:
             sheet.seal()
             round_.sealed, round_.errors, round_.seats = True, (), b""
             round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
-            self._settle(job, seal)
+            job.settle(number)
+            if job.sealed >= number:
+                self._follow(job, seal)
             round_.place = job.settled if version > 4 else 0
         held.add(job.id, -freed)
         machine.jobs.unretired[job.id] = unretired
 
-    def _seal_plain(self, job: Job, run: list[Sealing], clock: float) -> None:
-        """What `_seal` comes to for rounds that are `_is_plain`, at a third of its cost."""
-        machine, spec, job_id = self._machine, run[0][0].spec, job.id
-        keep_s, contributors_s, refusal = (
-            spec.keep or math.inf,
-            spec.contributors_kept_s,
-            run[0][0].late_refusal,
-        )
-        latest_due, cost_of = max(clock, job.latest_due), machine.jobs.held.cost_of_asked
-        sheets, retiring, prefix = machine.sheets, machine.retiring, records.label_key(job_id, b"")
-        stored: list[tuple[bytes, bytes, float]] = []
-        started, was_next, freed = math.nan, False, 0
-        for place, (round_, seal, contributors) in enumerate(run, job.settled + 1):
-            asked, number = round_.asked, seal.round
-            is_next = number == job.sealed + 1
-            if round_.started != started or is_next != was_next:
-                started, was_next, late_until = round_.started, is_next, round_.expires
-                sealed_by = clock if is_next else latest_due
-                retire_at = max(clock, min(late_until, clock + RESEND_S))
-                expires, remembered = (
-                    sealed_by + keep_s,
-                    max(retire_at, late_until) + records.OUTCOME_MEMORY_S,
-                )
-                detail_until = max(remembered, min(expires, sealed_by + contributors_s))
-                label_until, detail = (
-                    max(expires, remembered),
-                    Detail(b"", refusal=(refusal.value, remembered)),
-                )
-                job.retire_at, job.late_until = max(job.retire_at, retire_at), max(job.late_until, late_until)
-                job.kept_until = max(job.kept_until, expires)
-            detail.packed = contributors
-            label = records.Asked(
-                number,
-                asked.input_hash,
-                asked.request,
-                seal.version,
-                seal.status,
-                seal.needs,
-                False,
-                [],
-                expires,
-            )
-            stored += (
-                (records.seal_key(job_id, number), encode(seal), expires),
-                (records.detail_key(job_id, number), encode(detail), detail_until),
-                (prefix + asked.label, encode(label), label_until),
-            )
-            heapq.heappush(retiring, (retire_at, round_.key))
-            freed += cost_of(asked)
-            sheets[round_.key].seal()
+    def _seal_alike(self, job: Job, run: bulk.Run, entry: Entry) -> None:
+        """The plain ones go first, since any other may be a later round of one of their keys."""
+        spec, keys = run.rounds[0].spec, [round_.key for round_ in run.rounds]
+        may_be_plain = job.state != "deleted" and not (spec.every or spec.keep_values)
+        if plain := bulk.plain_places(job, run.rounds) if may_be_plain else []:
+            self._seal_plain(job, run.part(sorted(plain, key=keys.__getitem__)))
+        if len(plain) < len(keys):
+            rest = run.part(sorted(set(range(len(keys))).difference(plain), key=keys.__getitem__))
+            seals = map(records.seal_decoder.decode, rest.seals)
+            self._seal(job, list(zip(rest.rounds, seals, rest.contributors, strict=True)), entry)
+
+    def _seal_plain(self, job: Job, run: bulk.Run) -> None:
+        """As `_seal` does, but each is kept for as long as the longest would be, and they retire together."""
+        machine, clock, rounds = self._machine, self._machine.clock, run.rounds
+        spec, numbers = rounds[0].spec, [round_.key & 0xFFFFFFFF for round_ in rounds]
+        sealed_by = clock if numbers[-1] == job.sealed + len(numbers) else max(clock, job.latest_due)
+        late_until = max([round_.started for round_ in rounds]) + spec.deadline + spec.late_window
+        retire_at = max(clock, min(late_until, clock + RESEND_S))
+        remembered = max(retire_at, late_until) + records.OUTCOME_MEMORY_S
+        for column in (columns := bulk.columns(run, numbers, sealed_by, remembered)):
+            self._store_all(*column)
+        job.retire_at, job.late_until = max(job.retire_at, retire_at), max(job.late_until, late_until)
+        job.kept_until = max(job.kept_until, columns[0].expires)
+        inputs, keys = [round_.asked for round_ in rounds], [round_.key for round_ in rounds]
+        job.note_stored(max([(len(asked.label), asked.label) for asked in inputs])[1])
+        machine.jobs.held.add(job.id, -sum(map(machine.jobs.held.cost_of_asked, inputs)))
+        for place, round_, asked in zip(count(job.settled + 1), rounds, inputs):
             round_.sealed, round_.is_whole, round_.errors, round_.seats = True, True, (), b""
             round_.asked, round_.place = Queued(b"", asked.key, asked.label, b"", asked.input_hash), place
-            if is_next:
-                self._settle(job, seal)
-            else:
-                job.settle(number)
-        self._store_all(stored)
-        labels = [round_.asked.label for round_, _, _ in run]
-        job.note_stored(max(zip(map(len, labels), labels, strict=True))[1])
-        machine.jobs.held.add(job_id, -freed)
-        machine.jobs.unretired[job_id] += len(run)
+        for sheet in list(map(machine.sheets.__getitem__, keys)):
+            sheet.seal()
+        heapq.heappush(machine.retiring, (retire_at, keys[0]))
+        machine.retiring_runs[keys[0]] = keys
+        machine.jobs.unretired[job.id] += len(rounds)
+        job.settle_all(numbers)
+        if job.sealed >= numbers[0]:
+            self._follow(job, records.seal_decoder.decode(run.seals[0]))
 
     def _store_values(
         self, round_: Round, sheet: RoundResults, seal: SealRecord, sealed_by: float
@@ -228,11 +225,9 @@ class Settling:
         record.request, record.earlier, record.expires = asked.request, asked.earlier, expires
         return encode(astuple(record)[:-1] if version == 3 else record)
 
-    def _settle(self, job: Job, seal: SealRecord) -> None:
+    def _follow(self, job: Job, seal: SealRecord) -> None:
+        """For one that has moved the job's last seal on."""
         machine = self._machine
-        job.settle(seal.round)
-        if job.sealed < seal.round:
-            return
         if job.sealed > seal.round and job.early_labels:
             job.early_labels = {label: n for label, n in job.early_labels.items() if n > job.sealed}
         following = machine.rounds.get(round_key(job.id, job.sealed + 1))
@@ -243,15 +238,14 @@ class Settling:
             following.held_s = following.held_by(seal, machine.clock)
 
 
-def _is_plain(sealing: Sealing) -> bool:
-    """Whether it is its key's first round, with every seat fresh and no value stored apart."""
-    round_, seal, _ = sealing
-    is_unusual = round_.asked.earlier or round_.stopped_with or round_.pages or seal.is_stored_apart
-    return seal.fresh == seal.fanout and seal.key is not None and bool(round_.asked.label) and not is_unusual
+def _are_alike(run: list[Sealing]) -> bool:
+    """As those of an `Alike` are."""
+    kinds = {(seal.fresh == seal.fanout, seal.is_stored_apart, seal.version) for _, seal, _ in run}
+    return kinds == {(True, False, run[0][1].version)}
 
 
-def _are_next(job: Job, run: list[Sealing]) -> bool:
-    return all(seal.round == number for number, (_, seal, _) in enumerate(run, job.sealed + 1))
+def _are_next(job: Job, rounds: Sequence[Round]) -> bool:
+    return all(round_.number == number for number, round_ in enumerate(rounds, job.sealed + 1))
 
 
 def _leads_its_key(job: Job, round_: Round) -> bool:

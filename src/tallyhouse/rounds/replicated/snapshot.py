@@ -82,6 +82,7 @@ class _Live(Struct, array_like=True):
     settled: int | None = None
     key_hash: int = 0
     audit: list[AuditEvent] = []
+    retiring_runs: dict[int, list[int]] = {}
 
 
 class _Body(Struct, array_like=True):
@@ -198,7 +199,7 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
     machine.jobs.still_listed, machine.key_hash = live.still_listed, live.key_hash
-    machine.jobs.audit = AuditLog(live.audit)
+    machine.jobs.audit, machine.retiring_runs = AuditLog(live.audit), live.retiring_runs
     machine.settled = live.seq if live.settled is None else live.settled
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
@@ -272,6 +273,7 @@ def _without_parts(machine: Machine) -> _Live:
         machine.settled,
         machine.key_hash,
         machine.jobs.audit.events,
+        machine.retiring_runs,
     )
 
 

@@ -183,6 +183,17 @@ class Job(Struct, array_like=True):
         del self.early[:count]
         self.sealed, self.early_count = self.sealed + count, self.early_count + 1 - count
 
+    def settle_all(self, numbers: list[int]) -> None:
+        """They are in order."""
+        first, is_next = self.sealed + 1, numbers[0] == self.sealed + 1
+        if others := numbers[is_next:]:
+            self.early.extend(bytes(max(0, others[-1] + 1 - first - len(self.early))))
+            for number in others:
+                self.early[number - first] = 1
+            self.early_count += len(others)
+        if is_next:
+            self.settle(first)
+
     def labels_for(self, rounds: Iterable[tuple[int, Queued]]) -> dict[bytes, tuple[int, bytes]]:
         """`labels` for these rounds, each with its number, in order."""
         return {

@@ -7,15 +7,15 @@ import hashlib
 from collections.abc import Generator
 from functools import lru_cache
 
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import replace
 
 from tallyhouse.model._packing import pack
 from tallyhouse.model.question import checkable
-from tallyhouse.model.seal import SealRecord, digest_of
 from tallyhouse.rounds.leading.closing import head_starts, sealing
 from tallyhouse.rounds.leading.closing.allowance import Allowance
 from tallyhouse.rounds.leading.closing.combining import Combined, combine
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks, listed_hash
+from tallyhouse.rounds.leading.closing.stencil import Stencil
 from tallyhouse.rounds.leading.open_rounds import OpenRounds, blank
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.quiet import KEPT_WORDS, QuietRound, Story
@@ -26,7 +26,7 @@ from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 
 SMALL_SHARE = 64  # a round's values are small if so many times them are not worth a head start
-RUN_ROUNDS = 64  # that are sealed between two readings of the stopwatch,
+RUN_ROUNDS = 128  # that are sealed between two readings of the stopwatch,
 RUN_BYTES = 256 << 10  # or fewer, if their values come to this
 
 ZoneCounts = dict[str, list[int]]
@@ -39,6 +39,7 @@ class FullRounds:
         self._cluster, self._machine, self._rounds = cluster, machine, rounds
         self._fleet, self._surroundings = fleet, surroundings
         self._marks = NameMarks()
+        self._stencils: dict[tuple[int, int, str | None], Stencil | None] = {}  # by job, spec and version
 
     def seal(self, entry: Entry, allowance: Allowance, most: int) -> list[int]:
         """Returns the keys of those that it had time and room for. Jobs take turns."""
@@ -52,6 +53,9 @@ class FullRounds:
                 is_over = next(pieces, True)
                 allowance.charge(job, began)
                 turns += [] if is_over else [(job, pieces)]
+        for stencil in filter(None, self._stencils.values()):
+            stencil.add_to(entry)
+        self._stencils.clear()
         return sealed
 
     def _seal_job(
@@ -59,7 +63,6 @@ class FullRounds:
     ) -> Generator[bool, None, None]:
         machine, rounds, wall_time = self._machine, self._rounds.quiet, self._surroundings.wall_time()
         keys = rounds.full[job] = rounds.full.pop(job)  # it goes last in the next entry
-        drafts: dict[tuple[int, str | None], SealRecord | None] = {}
         zones, names = _ZoneCounts(), _NameHashes(entry, machine)
         small_bytes, clock = head_starts.WORTH_BYTES // SMALL_SHARE, entry.clock
         bundle, work = None, 0
@@ -73,44 +76,47 @@ class FullRounds:
             round_, sheet, (start, end) = quiet.round, machine.sheets[key], spans.get(key, (0, 0))
             if quiet.bundle is not bundle:
                 bundle, spec = quiet.bundle, round_.spec
-                if (kind := (id(spec), round_.version)) not in drafts:
-                    drafts[kind] = self._draft(quiet, wall_time)
-                draft = drafts[kind] if clock < bundle.due else None
+                if (kind := (job, id(spec), round_.version)) not in self._stencils:
+                    self._stencils[kind] = self._stencil(quiet, wall_time)
+                stencil = self._stencils[kind] if clock < bundle.due else None
             size, is_plain = sheet.blob_bytes + end - start, not (quiet.failures or round_.stopped_with)
-            if draft is None or not (size <= small_bytes and is_plain and round_.may_settle):
+            may_settle = (round_.asked.key is not None and spec.late != "carry") or round_.may_settle
+            if stencil is None or not (size <= small_bytes and is_plain and may_settle):
                 self._rounds.touch([key])
                 continue
             asked, question, runs = round_.asked, round_.question, entry.runs[start:end]
             if bundle.inherited_at is not None:
                 question = checkable(question, asked.input_hash, asked.key, round_.version)
             people, kinds, words, blobs, arrivals = _sheet.gather(key, sheet.accepted_runs, runs, 0, size)
-            seal = replace(
-                draft,
-                round=key & 0xFFFFFFFF,
-                key=asked.key,
-                question=question,
-                started=round_.started + round_.stood_still,
-                elapsed=clock - round_.started,
-                skipped=round_.skipped,
-                eligible=round_.eligible,
-                arrivals=arrivals,
-                zones=zones[quiet.story, bundle.seats],
-                result=spec.aggregate.combine_few(kinds, words, blobs),
-                contributors=hashlib.sha256(people).digest(),
-                names_hash=names[memoryview(people).cast("Q")[1::2].tobytes()],
+            row = (
+                key & 0xFFFFFFFF,
+                asked.key,
+                question,
+                round_.started + round_.stood_still,
+                clock - round_.started,
+                round_.eligible,
+                arrivals,
+                zones[quiet.story, bundle.seats],
+                result := spec.aggregate.combine_few(kinds, words, blobs),
+                hashlib.sha256(people).digest(),
+                names[memoryview(people).cast("Q")[1::2].tobytes()],
+                pack(people),
             )
-            if seal.result and len(kinds) == seal.fresh and not (spec.keep_values or round_.held_s):
-                force_setattr(seal, "digest", digest_of(seal))
-                entry.seals.append(seal)
-                entry.contributors.append(pack(people))
+            if (
+                result
+                and len(kinds) == spec.fanout
+                and not (spec.keep_values or round_.held_s or round_.skipped)
+            ):
+                stencil.rows.append(row)
             else:
+                seal = replace(stencil.record_of(row), skipped=round_.skipped)
                 pieces = combine(seal, _no_errors(), machine, entry, runs, None, self._marks)
                 sealing.add_seal(_finish(pieces), round_, entry, wall_time)
             sealed.append(key)
             work += size
         del rounds.full[job]
 
-    def _draft(self, quiet: QuietRound, wall_time: float) -> SealRecord | None:
+    def _stencil(self, quiet: QuietRound, wall_time: float) -> Stencil | None:
         """None if such a round does not close before its deadline."""
         round_, sample = quiet.round, blank(quiet.round, 0.0)
         labels = _all_fresh(quiet.bundle.seats)
@@ -118,7 +124,9 @@ class FullRounds:
         if (cause := sealing.why_close(sample, labels, 0, round_.started, is_decided=True)) is None:
             return None
         draft = sealing.draft_seal(self._cluster, self._machine, sample, labels, cause)
-        return replace(draft, sealed_at=wall_time, aggregate_hash=round_.spec.aggregate.digest)
+        return Stencil(
+            replace(draft, skipped=0, sealed_at=wall_time, aggregate_hash=round_.spec.aggregate.digest)
+        )
 
 
 class _ZoneCounts(dict[tuple[Story, int], ZoneCounts]):
