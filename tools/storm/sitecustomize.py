@@ -17,3 +17,4 @@ if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
         takeovers.install()
     elif os.environ.get(meter.FOLDER):
         meter.install_in_driver()
+    meter.STALL_S = float(os.environ.get("METER_STALL_S", meter.STALL_S))
