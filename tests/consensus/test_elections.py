@@ -10,7 +10,7 @@ from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import Membership
 from tallyhouse.consensus.messages import Append, Appended, Entry, Position, TakeOver
-from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
 from tests.sim.group import SMALL, Group
 
 
@@ -258,3 +258,52 @@ def test_followers_that_miss_their_leader_one_after_the_other_elect_as_soon_as_b
     )
     group.until(lambda: group.leader)
     assert group.leader.status().term == term + 1
+
+
+def starve(group, replica, seconds, most_s):
+    end = group.clock.now + seconds
+    while group.clock.now < end:
+        replica.pause(paused_s := group.random.uniform(0.05, most_s))
+        group.run(paused_s + group.random.uniform(0.01, 0.1))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("most_s", [0.3, 1.3])
+def test_with_one_node_lost_and_one_starved_the_third_leads_and_stays(seed, most_s):
+    group = Group(seed=seed).start().settle()
+    group.run(0.3)
+    group.b.member.set_cramped(SHORT_OF_CPU)
+    starve(group, group.b, 3, most_s)
+    terms = len(group.terms)
+    group.a.kill()
+    group.run(0.02)
+    starve(group, group.b, 12, most_s)
+    assert group.leader is group.c and len(group.terms) == terms + 1
+
+
+def test_a_deaf_leader_steps_down_as_soon_when_a_follower_is_starved():
+    group = Group().start().settle()
+    for follower in group.b, group.c:
+        follower.member.set_cramped(SHORT_OF_CPU)
+    group.run(0.3)
+    group.network.partition("bc", "a", one_way=True)
+    assert group.until(lambda: group.a.status().role != "leader") < 0.35
+
+
+@pytest.mark.parametrize(("resets", "within_s"), [(True, 0.035), (False, 0.16)])
+def test_a_slow_node_is_last_in_line_which_delays_no_election(resets, within_s):
+    group = Group().start().settle()
+    for replica in group.up:
+        replica.member.set_slowness({"b": 2.5})
+    group.run(0.3)
+    group.a.kill(resets)
+    assert group.until(lambda: group.leader) < within_s and group.leader is group.c
+
+
+@pytest.mark.parametrize(("period_s", "within_s"), [(0.024, 0.034), (0.1, 0.05)])
+def test_a_leader_is_missed_sooner_while_its_entries_come_at_every_tick(period_s, within_s):
+    group = Group().start().settle()
+    group.period_s = period_s
+    group.run(0.3)
+    group.a.kill(resets=False)
+    assert group.until(lambda: group.b.member.overdue_leader(group.b.now)) < within_s

@@ -29,7 +29,7 @@ from tallyhouse.drill.workload import HANDLER
 from tallyhouse.model.view import WORKER_PORT, endpoint
 from tallyhouse.node.local import LocalCluster
 
-WORKERS, FLEETS, PERIOD_S, WARM_S, KILL_AT_S = 40_000, 2, 2.0, 7.0, 9.1
+WORKERS, FLEETS, PERIOD_S, WARM_S, KILL_AT_S, DOWN_S = 40_000, 2, 2.0, 7.0, 9.1, 8.0
 SETTINGS = {"handler": HANDLER, "fanout": 2000, "deadline": 2.0, "quorum": 0.9, "floor": 0.5, "late": "carry"}
 
 
@@ -103,6 +103,9 @@ class Storm:
             await asyncio.sleep(self.begin + KILL_AT_S - time.time())
             after = cpu_s(pids)
             await asyncio.to_thread(cluster.kill, cluster.names[0])
+            if options.seconds > KILL_AT_S + DOWN_S:
+                await asyncio.sleep(DOWN_S)
+                cluster.restart(cluster.names[0])
         await asyncio.sleep(self.begin + options.seconds - time.time())
         cores = Counter()
         for (node, name), spent in (after | cpu_s(pids)).items():
@@ -137,7 +140,7 @@ def cpu_s(pids):
 @click.option("--jobs", default=500)
 @click.option("--seconds", default=12)
 @click.option("--wave", is_flag=True, help="A death wave, and a partition that heals into a flood.")
-@click.option("--kill", is_flag=True, help="Kill a node just as that flood begins.")
+@click.option("--kill", is_flag=True, help="Kill a node just as that flood begins. It restarts 8 s later.")
 @click.option("--meter", "folder", type=Path, help="Record in this new folder, and print the accounts.")
 def main(python, folder, **given):
     options, sys.executable = SimpleNamespace(**given), python

@@ -13,6 +13,8 @@ from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
 
+RANKS = 3  # of those that stand one after another
+
 
 class Election:
     def __init__(
@@ -41,7 +43,7 @@ class Election:
         self._random = random
         self._gave_way = False
         self._put_off: dict[str, tuple[VoteRequest, float]] = {}  # trials refused out of loyalty, and when
-        self._leader: str | None = None
+        self._standing: object = None  # all that `_timeout_s` was drawn from
         self.postpone(None, now)
 
     @property
@@ -64,8 +66,9 @@ class Election:
         self.trial = self.ballot = None
         self._quiet_since = now
         self._excused = self._is_hurried = False
-        if leader != self._leader or not leader:  # a steady leader's every message comes through here
-            self._leader = leader
+        standing = leader, self._placement.cramped, self._placement.slowness
+        if standing != self._standing or not leader:  # a steady leader's every message comes through here
+            self._standing = standing
             self._timeout_s = self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, leader)
         self.stand_at = now + self._timeout_s + self.leeway_s(now) + slack_s
         if leader:
@@ -197,5 +200,7 @@ class Election:
         )
 
     def _delay_s(self, first_s: float, rank_s: float, leader: str | None) -> float:
-        rank = min(self._placement.rank(self._placement.me, leader), 2)
+        """One that is short of CPU or disk stands after all others. It still votes at once."""
+        placement = self._placement
+        rank = min(placement.rank(placement.me, leader), RANKS - 1) + RANKS * bool(placement.cramped)
         return first_s + rank_s * (rank + self._random.random() / 4)

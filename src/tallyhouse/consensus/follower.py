@@ -15,7 +15,8 @@ class HistoryConflictError(Exception):
 class Follower:
     def __init__(self, leader: str, term: int, log: Log, unfinished: Incoming | None) -> None:
         self.leader = leader
-        self.heard_at = -math.inf
+        self.heard_at = self.overdue_at = -math.inf
+        self.entries_at = -math.inf  # when the last came
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
         self.may_wait = False  # to sync: see reserves.py

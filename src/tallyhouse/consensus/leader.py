@@ -16,7 +16,7 @@ from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import Membership, next_membership
 from tallyhouse.consensus.messages import Entry, TakeOver
-from tallyhouse.consensus.placement import Placement
+from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.reserves import Reserves
 from tallyhouse.consensus.tuning import Tuning
@@ -97,6 +97,8 @@ class Leader:
         if now >= self._depose_at + grace_s:
             heard_at = self._quorum_value(lambda peer: peer.heard_at, self._disk_kept_up_at)
             self._depose_at = heard_at + self._tuning.quorum_s + self.replication.slack_s
+            if self._is_sole_hope(heard_at):
+                grace_s += self._tuning.sole_grace_s
         if now < self._depose_at + grace_s:
             self._excused_until = None
             return True
@@ -119,7 +121,7 @@ class Leader:
     def step(self, now: float) -> None:
         self._commit(now)
         self._machine.apply(now)
-        if not self.serving and self._machine.applied >= self._first:
+        if is_new := not self.serving and self._machine.applied >= self._first:
             self.serving = True
             self._machine.service.lead(self._term, now, self._machine.fed_term)
         if now >= self._review_at or self.membership.unanimous or self._placement.retiring:
@@ -128,10 +130,11 @@ class Leader:
             self._transfer(self._successor, now)
         if now >= self._reserves.call_at or self._successor:
             self._reserves.call_up()
-        if self._may_propose() and (data := self._machine.service.propose(now)) is not None:
+        # A new leader's first proposal is slow, and those who wait for it must first hear that it leads.
+        if not is_new and self._may_propose() and (data := self._machine.service.propose(now)) is not None:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
-            self._reserves.proposed(now)
+            self._reserves.proposed(self._log.size_bytes(self._proposed - 1, self._proposed), now)
         self.contact_at = max(self.contact_at, self._quorum_value(_contact_at, now))
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
@@ -141,6 +144,13 @@ class Leader:
         if self.replication.slack_s or not self._may_propose():
             return beat_at
         return min(beat_at, self._machine.service.wake_at())
+
+    def _is_sole_hope(self, heard_at: float) -> bool:
+        """Whether its last quorum hung on a starved follower, and the others present could elect nobody."""
+        peers = (each for node, each in self.replication.peers.items() if node in self.membership.seats)
+        present = [peer for peer in peers if peer.heard_at > heard_at - self._tuning.quorum_s]
+        is_starved = any(peer.cramped == SHORT_OF_CPU for peer in present if peer.heard_at == heard_at)
+        return is_starved and len(present) < self.membership.quorum
 
     def _rest_or_wake(self, now: float) -> None:
         if self._machine.applied < self._log.last or self._successor or self._placement.retiring:

@@ -11,7 +11,7 @@ A member holds a `Leader` or a `Follower` for the current term, and `Election` r
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
 
 from tallyhouse.consensus.ballot import epoch
@@ -132,7 +132,8 @@ class Member:
     def disconnected(self, node: str, now: float) -> None:
         """A reset is a hint only: the others still refuse a trial while they hear the leader."""
         if self._follower and self._follower.leader == node:
-            self._follower.heard_at, self._is_stirred = -math.inf, True
+            self._follower.heard_at = self._follower.overdue_at = -math.inf
+            self._is_stirred = True
             self._election.hurry(node, now)
         elif self._leader and (peer := self._leader.replication.peers.get(node)):
             peer.fit = False
@@ -159,6 +160,9 @@ class Member:
 
     def set_cramped(self, cramped: int) -> None:
         self._placement.cramped = cramped
+
+    def set_slowness(self, slowness: Mapping[str, float]) -> None:
+        self._placement.slowness = slowness
 
     def purge(self, now: float) -> None:
         """Soon leave nothing on this disk but the state, and the entries that are yet to be applied."""
@@ -196,7 +200,7 @@ class Member:
         due_at = self._leader.wake_at() if self._leader else self._election.wake_at
         slack_s = self._patience.slack_s = self.slack_s
         if self._follower and not slack_s and self._hears_leader(now):
-            due_at = min(due_at, self._follower.heard_at + self._tuning.overdue_s)
+            due_at = min(due_at, self._follower.overdue_at)
         behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
         self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
         return self._take_output(is_routine)
@@ -241,7 +245,7 @@ class Member:
     def overdue_leader(self, now: float) -> str | None:
         """The leader whose beat is late, if the group is busy and nothing of late excuses that."""
         follower, election = self._follower, self._election
-        if follower is None or not -math.inf < follower.heard_at + self._tuning.overdue_s <= now:
+        if follower is None or not -math.inf < follower.overdue_at <= now:
             return None
         return None if follower.slack_s or election.extra_s or election.leeway_s(now) else follower.leader
 
@@ -302,7 +306,7 @@ class Member:
 
     def _hears_leader(self, now: float) -> bool:
         """Once a beat is overdue, a follower syncs and applies what it has put off, to be ready to lead."""
-        return self._follower is not None and now < self._follower.heard_at + self._tuning.overdue_s
+        return self._follower is not None and now < self._follower.overdue_at
 
     def _may_lead(self, now: float) -> bool:
         return not (self._placement.retiring or self._installing or self._writer.alarm(now))
@@ -337,11 +341,15 @@ class Member:
         follower = self._follower = self._follower or Follower(
             node, message.term, self._log, self._unfinished
         )
-        follower.heard_at = now
+        follower.heard_at, follower.overdue_at = now, now + self._tuning.overdue_s
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
         if isinstance(message, Append):
             self._contact_at = max(self._contact_at, now - message.contact_age)
             follower.append(message, now - self._started_at)
+            if now < follower.entries_at + self._tuning.paced_overdue_s:
+                follower.overdue_at = now + self._tuning.paced_overdue_s
+            if message.entries:
+                follower.entries_at = now
         elif isinstance(message, Chunk):
             if reply := follower.chunk(message):
                 self._output.sends.append((node, reply))

@@ -24,6 +24,8 @@ class Peer:
     cramped: int = 0
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
+    ration_bytes: int = 0  # that it may yet be sent as one,
+    rationed_until: float = -math.inf  # before this time or the next entry
     heard_at: float = -math.inf
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf
@@ -131,6 +133,7 @@ class Replication:
         message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *leniency)
         self._output.sends.append((node, message))
         peer.sent += len(entries)
+        peer.ration_bytes -= log.size_bytes(prev, prev + len(entries))
         beat_s = self._tuning.beat_s
         peer.beat_at = next_multiple(beat_s + self.slack_s, now) if self.slack_s else now + beat_s
 
@@ -138,19 +141,24 @@ class Replication:
         log, first = self._log, peer.sent + 1
         if first > log.last or log.size_bytes(peer.window_start, peer.sent) >= self._tuning.window_bytes:
             return []
-        last = log.batch_end(first, self._tuning.batch_bytes)
+        most_bytes = peer.ration_bytes if now < peer.rationed_until else self._tuning.window_bytes
+        if most_bytes <= 0:
+            return []
+        last = log.batch_end(first, min(most_bytes, self._tuning.batch_bytes))
         if first > log.evicted:
             return log.entries(first, last)
         if self._read and self._was_read(first):
             read_from, entries = self._read
             return entries[first - read_from : last - read_from + 1]
         if not self._reading and self.is_live(peer, now):
-            self._read_window(first)
+            self._read_window(
+                first, min(2 * most_bytes + self._tuning.chunk_bytes, self._tuning.window_bytes)
+            )
         return []
 
-    def _read_window(self, first: int) -> None:
+    def _read_window(self, first: int, size_bytes: int) -> None:
         """A busy leader takes so few steps that with one batch for each, a follower would never catch up."""
-        last = self._log.batch_end(first, self._tuning.window_bytes)
+        last = self._log.batch_end(first, size_bytes)
         self._reading = Read(first, min(last, self._log.evicted))
         self._output.jobs.append(self._reading)
 

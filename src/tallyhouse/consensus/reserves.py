@@ -5,6 +5,9 @@ So while entries come at a steady pace, the followers that the last commit did w
 is still sent every entry at once, and so is as fit to be elected as any. But it syncs several together.
 
 An entry that is slow to commit **calls up** the reserves, and whichever are quickest take the others' places.
+
+A reserve that is behind catches up at a few times the log's own pace. In one burst, its entries would hold up
+the leader's loop and its disk.
 """
 
 import math
@@ -14,6 +17,7 @@ from tallyhouse.consensus.tuning import Tuning
 
 SLOW_TIMES = 1.5  # as long as a commit usually takes
 WEIGHT = 0.1  # of each commit, in that usual time
+CATCH_UP_TIMES = 3  # an entry's bytes, that a reserve may be sent with it, besides a chunk's
 
 
 class Reserves:
@@ -24,12 +28,14 @@ class Reserves:
         self._usual_s, self._is_paced = 0.0, False
         self._proposed_at = self._committed_at = -math.inf
 
-    def proposed(self, now: float) -> None:
+    def proposed(self, size_bytes: int, now: float) -> None:
         """If entries are rare there is little to save, and if one follows another at once, speed matters."""
         tuning, self._proposed_at = self._tuning, now
         self._is_paced = tuning.reserve_pause_s < now - self._committed_at < tuning.reserve_s / 2
         for peer in self._spare:
             peer.is_reserve = self._is_paced
+            peer.ration_bytes = CATCH_UP_TIMES * size_bytes + tuning.chunk_bytes
+            peer.rationed_until = now + tuning.reserve_s / 2 if self._is_paced else -math.inf
         if self._is_paced and self._spare:
             self.call_at = now + SLOW_TIMES * self._usual_s + tuning.call_up_s
 
@@ -40,6 +46,8 @@ class Reserves:
         for peer in self._spare:
             peer.is_reserve = False
         voters.sort(key=lambda peer: (-peer.match, peer.heard_at))
+        for peer in voters[:needed]:
+            peer.rationed_until = -math.inf
         self.call_at, self._committed_at, self._spare = math.inf, now, voters[needed:]
         for peer in self._spare:
             peer.is_reserve = self._is_paced

@@ -9,7 +9,8 @@ from tallyhouse.limits import MIB
 class Tuning:
     beat_s: float = 0.04
     rest_after_s: float = 2.0  # without an entry, before beats may be as slack as the service allows
-    overdue_s: float = 0.048  # silence after which the leader's node is probed: see replica/sounding.py
+    overdue_s: float = 0.048  # silence after which the leader's node is probed: see replica/sounding.py,
+    paced_overdue_s: float = 0.032  # or this, while entries come at least so often
     election_s: float = 0.13  # silence before the first in rank stands
     election_rank_s: float = 0.04
     slow_leader_s: float = 0.5  # a silence that ends sooner is added to the next timeouts,
@@ -17,12 +18,13 @@ class Tuning:
     backoff_s: float = 0.25  # added too by each term that ends in silence,
     backoff_within_s: float = 10.0  # this soon after another did,
     most_leeway_s: float = 0.75  # up to this
-    reset_election_s: float = 0.003  # election_s and its rank, once the leader's connection has reset
+    reset_election_s: float = 0.0  # election_s and its rank, once the leader's connection has reset
     reset_rank_s: float = 0.015
     retry_s: float = 0.06  # between trial ballots
     loyalty_s: float = 0.1  # a leader heard this recently is not voted against
     quorum_s: float = 0.3  # a leader without a majority this long steps down
     most_grace_s: float = 0.4  # more for a starved one. While a deaf one still speaks, nobody else stands.
+    sole_grace_s: float = 1.5  # more while it needs a starved follower, and the rest were gone already
     stall_s: float = 0.08  # a longer gap between steps is this process's own stall
     disk_stall_s: float = 0.25
     disk_retry_s: float = 0.2

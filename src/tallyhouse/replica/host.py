@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from queue import SimpleQueue
 from random import Random
@@ -114,6 +114,10 @@ class Host:
     def set_cramped(self, cramped: int) -> None:
         """While it is short of disk or CPU, leave the leadership to a replica that is better off."""
         self._member.set_cramped(cramped)
+
+    def set_slowness(self, slowness: Mapping[str, float]) -> None:
+        """Replicas on these nodes stand for election after the others."""
+        self._member.set_slowness(slowness)
 
     def purge(self, now: float) -> None:
         """Soon take the entries that have been applied off the disk."""

@@ -61,6 +61,7 @@ class Server(Handler):
             self._send,
             self._flush,
         )
+        self.host.set_slowness(self.mesh.view.slowness)
 
     def set_view(self, view: View) -> None:
         self.mesh.learn(view)
@@ -172,6 +173,7 @@ class Server(Handler):
     def _view_changed(self, view: View) -> None:
         if self.group < len(view.groups):
             self.host.set_nodes(view.groups[self.group])
+        self.host.set_slowness(view.slowness)
         for link in list(self.links):
             if refusal := _refusal_of(link.greeting, view):
                 link.close(refusal)
