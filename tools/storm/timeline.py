@@ -1,28 +1,58 @@
-"""Shows where a run's answer times went, second by second, from the meter's records.
+"""Shows where a traced drill's answer times went, second by second.
 
-Run `python tools/storm/timeline.py FOLDER [FROM_S TO_S STEP_S]`. Rounds are grouped by when they started.
+Run `python tools/storm/timeline.py FOLDER [FROM_S TO_S STEP_S]` on the records that `traced.py` kept. Rounds
+are grouped by when they started. Each one's time is split at the result that gave it its quorum:
+
+    work      what that would have taken if every task had begun at the round's start
+    start     tasks began late
+    hold      workers held results back
+    trip      from a worker to the leader's verdict
+    news      the leader waited to learn that other seats were lost
+    delivery  from then until the reader had the seal
 """
 
 import click
+import meter
 import numpy as np
 from accounts import Accounts
+
+from tallyhouse.drill.records import TaskFiles
 
 GOAL_S = 0.915
 
 
+def note_tasks(part, accounts):
+    """For each periodic round, from the fleet's own records: when its quorum's last result was at each stage."""
+    quorums = {tuple(row[1:3]): row[3:] for _, rows in accounts.within("read", -60, 600) for row in rows}
+    files = TaskFiles(part.folder.glob("tasks-*.npy"), len(part.plan.jobs))
+    for job in range(len(part.plan.jobs)):
+        tasks = files.of([job])
+        tasks = tasks[(tasks["outcome"] != 0) & (tasks["flags"] == 0) | np.isfinite(tasks["sent"]) & (tasks["flags"] == 0)]
+        for number in np.unique(tasks["origin"]).tolist():
+            if (job, number) in quorums:
+                (shard, key, start, quorum), its = quorums[job, number], tasks[tasks["origin"] == number]
+                stages = its["finished"] - its["arrived"], its["finished"] - start, its["sent"] - start
+                is_timely = its["finished"] < start + 2 * np.sort(stages[1])[:quorum][-1]
+                stages = [each[is_timely & (its["sent"] < its["finished"] + 1)] for each in stages]
+                meter.note("stages", shard, key, *(float(np.sort(each)[:quorum].max(initial=0)) for each in stages))
+
+
 def describe(accounts, begin, end, step_s, by_shard):
-    held, took, shard, sent, results, news, _, delivery = accounts._rounds(begin, end).T
+    rounds = accounts.rounds(begin, end)
+    stages = {tuple(row[1:3]): row[3:] for _, rows in accounts.within("stages", 0, 1e6) for row in rows}
+    held, took, shard, _, results, news, *_ = np.array(list(rounds.values())).T
+    work, finished, sent = np.array([stages.get(name, [row[4]] * 3) for name, row in rounds.items()]).T
+    parts = finished - work, sent - finished, results - sent, news, took - results - news
     spans = (held - took - begin) // step_s
-    yield f"{(took > GOAL_S).sum()} of {len(took)} over the goal"
-    yield "start over p50/most | results news delivery, each p50/p95"
+    yield f"{(took > GOAL_S).sum()} of {len(took)} over the goal; work's p50/p99 {_levels(work, 99)}"
+    yield "started over worst | p50/p90 of start hold trip news delivery"
     for span in np.unique(spans):
         for each in np.unique(shard) if by_shard else [None]:
             picked = (spans == span) & (each is None or shard == each)
-            if over := (took[picked] > GOAL_S).sum() or not by_shard:
-                parts = (_levels(column[picked], 95) for column in (results, news, delivery))
+            if (over := (took[picked] > GOAL_S).sum()) > 2 or not by_shard:
                 name = f"{begin + span * step_s:g}" + (f":{each:g}" if by_shard else "")
-                late = f" sent {sent[picked].max() * 1000:.0f}" * bool(sent[picked].any())
-                yield f"{name} {(took[picked] > GOAL_S).sum()} {_levels(took[picked], 100)}|{' '.join(parts)}{late}"
+                levels = " ".join(_levels(column[picked], 90) for column in parts)
+                yield f"{name} {over} {took[picked].max() * 1000:.0f}|{levels}"
 
 
 def _levels(seconds, upper):
@@ -32,7 +62,7 @@ def _levels(seconds, upper):
 @click.command()
 @click.argument("folder")
 @click.argument("span", nargs=-1, type=float)
-@click.option("--by-shard", is_flag=True, help="And only where some round missed the goal.")
+@click.option("--by-shard", is_flag=True, help="And only where several rounds missed the goal.")
 def main(folder, span, by_shard):
     accounts = Accounts(folder)
     print(*describe(accounts, *(span or (0, accounts.duration_s, 2)), by_shard), sep="\n")
