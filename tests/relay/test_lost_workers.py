@@ -16,6 +16,18 @@ def test_a_silence_goes_on_ageing_once_it_is_longer_than_a_relay_can_say():
     assert supply.unheard == (0, 1) and abs(since - frozen_at) < 0.4
 
 
+def test_a_long_silence_does_not_begin_again_when_the_worker_is_sent_away():
+    machine = Machine()
+    machine.frozen.add(1)
+    frozen_at, gateway = machine.now, machine.active.gateway
+    gateway.leases.leavers.patience = 30
+    machine.until(lambda: len(gateway.roster.hellos) == 3)
+    machine.run(0.1)
+    supply = count_supply(gateway.roster, gateway.leases, [NEED], machine.now)[NEED][NEED]
+    [(_, since)] = AWAY.iter_unpack(supply.away)
+    assert abs(since - frozen_at) < 0.4
+
+
 def test_a_worker_that_dies_while_its_relay_is_being_moved_has_not_drained():
     machine = Machine()
     tasks, node = machine.ask(1, 4), machine.active

@@ -59,7 +59,8 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
         intake->leaving[connection] |= (state.flags & DRAINING) != 0;
         intake->has_news |= intake->flags[connection] != state.flags;
         intake->flags[connection] = state.flags;
-        intake->heard[connection] = sent - (double)state.silence / SILENCE_UNITS_PER_S;
+        double heard = sent - (double)state.silence / SILENCE_UNITS_PER_S; /* at the latest, if that is the most */
+        intake->heard[connection] = state.silence < UINT8_MAX ? heard : fmin(heard, intake->heard[connection]);
     }
     return NULL;
 }
