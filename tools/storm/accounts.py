@@ -68,7 +68,9 @@ class Accounts:
         `sent` is by how much its tasks were late. `results` is when it had as many as its final quorum, and
         `news` how much longer it waited to know that, with a ? if seats were in doubt meanwhile.
         """
-        held, took, shard, sent, results, news, doubt, delivery = self._rounds(begin, end).T
+        held, took, shard, sent, results, news, doubt, delivery = np.array(
+            [*self.rounds(begin, end).values()]
+        ).T
         usual, slow, *_ = levels = np.percentile(took, [50, 98.5, 99, 99.9])
         yield f"{len(took)} rounds; p50, 98.5, 99, 99.9: {_ms(*levels)}; delivery {_ms(np.median(delivery))}"
         spans = (held - took - begin) // SPAN_S
@@ -86,8 +88,9 @@ class Accounts:
             rest = _ms(np.median(delivery[picked])), _ms(*self._entries(each, at), between="/")
             yield f"{at:.1f} {each}:{count} {_ms(*medians)}{mark} {' '.join(rest)}"
 
-    def _rounds(self, begin, end):
-        sent, quorums, rows = {}, {}, []
+    def rounds(self, begin, end):
+        """By shard and key."""
+        sent, quorums, rows = {}, {}, {}
         for _, offers in self.within("offer", -math.inf, math.inf):
             for _, shard, key, late, count in offers:
                 sent[shard, key] = max((count, late), sent.get((shard, key), (0, 0)))
@@ -99,8 +102,8 @@ class Accounts:
                     results, doubt = quorums.get((shard, key), (elapsed, 0))
                     _, late = sent.get((shard, key), (0, 0))
                     delivery = held - (sealed - self.zero)
-                    rows.append((held, took, shard, late, results, elapsed - results, doubt, delivery))
-        return np.array(rows)
+                    rows[shard, key] = held, took, shard, late, results, elapsed - results, doubt, delivery
+        return rows
 
     def costliest(self, role, begin, end, most=9):
         """One line of a role's cores, and of its functions' shares in them."""

@@ -215,6 +215,9 @@ def _describe_fleet(gateway, now):
     counts["faults"] = resource.getrusage(resource.RUSAGE_SELF).ru_minflt - _faults[0]
     _faults[0] += counts["faults"]
     counts |= {"unsure": int(gateway.roster.unsure.sum())}
+    counts["transit"] = round(
+        1000 * gateway.relays.carriers(gateway.roster.live)["transit"].clip(0, 1).max(initial=0)
+    )
     return counts | {cause: round(max(0, now - since) * 1000) for cause, since in causes.items()}
 
 

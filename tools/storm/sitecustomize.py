@@ -16,5 +16,8 @@ if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
         meter.install_in_node()
         takeovers.install()
     elif os.environ.get(meter.FOLDER):
+        import timeline
+
         meter.install_in_driver()
+        timeline.install()
     meter.STALL_S = float(os.environ.get("METER_STALL_S", meter.STALL_S))

@@ -19,22 +19,38 @@ from accounts import Accounts
 from tallyhouse.drill.records import TaskFiles
 
 GOAL_S = 0.915
+SECOND_TRY_S = 0.3  # a task that begins later than this stands in for a lost one
+
+
+def install():
+    """In a driver's process."""
+    from tallyhouse.drill.jobs import JobRun
+
+    hold = JobRun._hold
+
+    def hold_noted(self, reader, seal, now):
+        key, start = seal.record.job_id << 32 | seal.round, self._start_of(seal.round)
+        meter.note("read", self._job.number, seal.round, self.history.shard, key, start, seal.record.quorum)
+        hold(self, reader, seal, now)
+
+    JobRun._hold = hold_noted
 
 
 def note_tasks(part, accounts):
-    """For each periodic round, from the fleet's own records: when its quorum's last result was at each stage."""
+    """From the fleet's own records: when each round had a quorum of results at each stage."""
     quorums = {tuple(row[1:3]): row[3:] for _, rows in accounts.within("read", -60, 600) for row in rows}
     files = TaskFiles(part.folder.glob("tasks-*.npy"), len(part.plan.jobs))
     for job in range(len(part.plan.jobs)):
         tasks = files.of([job])
-        tasks = tasks[(tasks["outcome"] != 0) & (tasks["flags"] == 0) | np.isfinite(tasks["sent"]) & (tasks["flags"] == 0)]
+        tasks = tasks[(tasks["sent"] < tasks["finished"] + 0.5) & (tasks["flags"] == 0)]
         for number in np.unique(tasks["origin"]).tolist():
             if (job, number) in quorums:
                 (shard, key, start, quorum), its = quorums[job, number], tasks[tasks["origin"] == number]
-                stages = its["finished"] - its["arrived"], its["finished"] - start, its["sent"] - start
-                is_timely = its["finished"] < start + 2 * np.sort(stages[1])[:quorum][-1]
-                stages = [each[is_timely & (its["sent"] < its["finished"] + 1)] for each in stages]
-                meter.note("stages", shard, key, *(float(np.sort(each)[:quorum].max(initial=0)) for each in stages))
+                late = np.where(its["arrived"] < start + SECOND_TRY_S, its["arrived"], start)
+                stages = its["finished"] - late, its["finished"] - start, its["sent"] - start
+                meter.note(
+                    "stages", shard, key, *(float(np.sort(each)[:quorum].max(initial=0)) for each in stages)
+                )
 
 
 def describe(accounts, begin, end, step_s, by_shard):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import click
 import meter
+import timeline
 from accounts import Accounts
 
 from tallyhouse.drill import local, scenario
@@ -38,6 +39,7 @@ def main(file, tls, relay, gateways, scale, audit, keep):
     async def play_in_window(self, clock, announce_nodes):
         meter.note("window", clock.unix(0), duration_s)
         logs = await play(self, clock, announce_nodes)
+        timeline.note_tasks(self, Accounts(records))
         if not audit:
             raise Played
         return logs
