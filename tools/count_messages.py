@@ -39,7 +39,7 @@ JOBS, FANOUT, PERIOD_S = 167, 100, 2.0  # for each shard
 WORK_S = 0.1, 0.7  # the least and the most
 SLOTS = {None: 256, "rate": 256, "slots": 5}  # for each worker, by what queued inputs wait for
 QUEUED = 6  # inputs for each job
-STEP_S, JOIN_S, WARM_S, TIMED_S = 0.002, 0.6, 3.0, 2.0
+STEP_S, JOIN_S, WARM_S, TIMED_S = 0.002, 0.6, 5.0, 2.4
 
 _report, _update, _one = Decoder(Report), Decoder(Update), results.of_value(1)
 
@@ -131,7 +131,8 @@ class Cluster:
                 self._shards.items(), range(QUEUED if self._queued else 0)
             ):
                 assert shard.leader
-                submit = Submit(job=number * JOBS + index, input=input, request=f"{index} {turn}".encode())
+                request = f"{index} {turn}".encode()
+                submit = Submit(job=number * JOBS + index, input=values.encode(turn), request=request)
                 shard.leader.command(CheckedSubmit(submit, 1 << 30), id)
 
     def run(self, seconds: float, deaths: float = 0.0) -> None:

@@ -3,12 +3,14 @@
 import pytest
 
 from tallyhouse.rounds.leading.presence import bystanders
+from tallyhouse.wire.mesh import IDLE_BEAT_S
 from tests.seats.bench import TICK_S, Bench, counts
 
 
 @pytest.fixture(autouse=True)
 def large_cluster(monkeypatch):
     monkeypatch.setattr(bystanders, "SMALL_CLUSTER", 2)
+    monkeypatch.setattr(bystanders, "POLLED_PER_S", 1)
 
 
 def session(bench, node):
@@ -28,7 +30,7 @@ def until(bench, condition, most_s):
 
 def after_a_report(bench, node):
     before = session(bench, node).reports
-    until(bench, lambda: session(bench, node).reports > before, 0.25)
+    until(bench, lambda: session(bench, node).reports > before, 0.85)
 
 
 def round_on_a(**spec):
@@ -47,8 +49,42 @@ def test_only_gateways_with_seats_report_often():
     before = {node: session(bench, node).reports for node in "ab"}
     bench.run(2)
     assert session(bench, "a").reports - before["a"] > 40
-    assert 9 <= session(bench, "b").reports - before["b"] <= 11
+    assert 2 <= session(bench, "b").reports - before["b"] <= 3
     assert bench.labels() == {"running": 3}
+
+
+def test_a_bystander_tells_of_many_new_workers_without_being_asked():
+    bench = Bench()
+    after_a_report(bench, "b")
+    bench.hire("bbb")
+    bench.run(IDLE_BEAT_S + 0.05)
+    assert session(bench, "b").has_workers and standing_by(bench) == "abc"
+
+
+def test_a_frozen_bystander_is_given_up_after_a_poll_and_taken_back_when_it_thaws():
+    bench, _ = round_on_a(deadline=20)
+    bench.nodes["b"].frozen = True
+    until(bench, lambda: session(bench, "b").lost, 2.4)
+    bench.run(0.1)
+    assert not session(bench, "c").lost and not bench.shards[1].leader.sessions.outlook.lagging
+    bench.nodes["b"].frozen = False
+    until(bench, lambda: session(bench, "b").has_told_all and not session(bench, "b").lost, 0.1)
+
+
+def test_one_death_in_a_wide_round_costs_no_poll_and_is_still_found_in_time():
+    bench = Bench(fanout=60, quorum=0.6, deadline=2.4)
+    victim, *others = bench.hire("a" * 60)
+    bench.run(3.5)
+    after_a_report(bench, "b")
+    bench.submit()
+    polls = session(bench, "b").updates
+    bench.run(0.3)
+    victim.hang_up()
+    for worker in others[:35]:
+        worker.answer()
+    bench.run(0.3)
+    assert session(bench, "b").updates == polls and bench.labels()["unknown"] == 1
+    until(bench, lambda: "unknown" not in bench.labels(), 1)
 
 
 def test_a_small_cluster_has_none(monkeypatch):
@@ -101,6 +137,7 @@ def test_a_death_closes_its_round_as_soon_as_with_no_bystanders(monkeypatch, pha
 def test_a_round_waits_for_workers_that_a_bystander_has_yet_to_report():
     bench = Bench()
     after_a_report(bench, "b")
+    until(bench, lambda: bench.now % IDLE_BEAT_S < 2 * TICK_S, 1)
     bench.hire("bbb", work_s=0.1)
     assert standing_by(bench) == "abc" and not session(bench, "b").has_workers
     bench.submit()

@@ -115,8 +115,10 @@ class Routes:
         awaited = self._shard.machine.open or leader.sessions.takeover_ends
         now, usual_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
         for name, route in self._routes.items():
-            probing, heard = route.probing, self._heard(name)
             forwarded = route.via is not self._direct.get(name)
+            if leader.sessions[name].is_resting and not (forwarded or self._is_probed(name, now)):
+                continue
+            probing, heard = route.probing, self._heard(name)
             extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.patience.extra_s
             quiet_s = usual_s + extra_s + leader.sessions[name].leeway_s
             if probing and self._follow_answers(name, probing, heard, extra_s):

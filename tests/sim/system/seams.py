@@ -22,7 +22,7 @@ from tallyhouse.replica import server as replica_server
 from tallyhouse.replica import shard as replica_shard
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.leading.pace import PACE_S, Pacer
-from tallyhouse.rounds.leading.presence import bystanders, gateways
+from tallyhouse.rounds.leading.presence import bystanders, cells, gateways
 from tallyhouse.rounds.leading.seating import homes
 from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.wire.mesh import job_of
@@ -39,6 +39,9 @@ AS_IF_LARGE = (
     (bystanders, "SMALL_CLUSTER", 0),
     (bystanders, "RECALL_S", 0.1),
     (bystanders, "REVIEW_S", 0.02),
+    (bystanders, "POLLED_PER_S", 1),
+    (cells, "LEAST_WORKERS", 1),
+    (cells, "LEAST_NODES", 1),
     (gateways, "STAKE_S", 0.1),
     (gateways, "SMALL_CLUSTER", 2),
     (homes, "LEAST_WORKERS", 8),

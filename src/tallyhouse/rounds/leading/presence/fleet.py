@@ -7,15 +7,19 @@ from itertools import groupby, takewhile, zip_longest
 from operator import attrgetter
 
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
-from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.presence.cells import Cells
+from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
 from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.starting.setbacks import Setbacks
 from tallyhouse.rounds.leading.starting.throttles import Throttles
+from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
-from tallyhouse.wire.mesh import IDLE_BEAT_S, Claim, Supply, round_key
+from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -23,8 +27,11 @@ _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 class Fleet:
     """Its answers stand until `recount`, which the leader calls when a supply or a session may change."""
 
-    def __init__(self, machine: Machine, sessions: Sessions, rng: random.Random) -> None:
+    def __init__(
+        self, machine: Machine, sessions: Sessions, surroundings: Surroundings, rng: random.Random
+    ) -> None:
         self._machine, self._sessions, self._rng = machine, sessions, rng
+        self.cells = Cells(sessions, machine.jobs, surroundings)
         self.bad_inputs = BadInputs()
         self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
         self.throttles = Throttles(machine, self.served, self.bad_inputs)
@@ -36,28 +43,28 @@ class Fleet:
         self._totals, self._versions = {}, None
 
     def total(self, need: Need) -> Supply:
-        """Only gateways that are prompt count toward its free slots."""
         if need not in self._totals:
-            every = [session.offers(need) for session in self._sessions]
-            prompt = [session.offers(need) for session in self._sessions if session.is_prompt]
-            self._totals[need] = Supply(
-                live=sum(supply.live for supply in every),
-                able=sum(supply.able for supply in every),
-                free=sum(supply.free for supply in prompt),
-                unsure=sum(supply.unsure for supply in every),
-                room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
-                given=sum(supply.given for supply in every),
-                excused=sum(supply.excused for supply in every),
-                claims=tuple(claim for supply in prompt for claim in supply.claims),
-                stalled=sum(supply.stalled for supply in prompt),
-                overdue=sum(supply.overdue for supply in prompt),
-                held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
-            )
+            others, resting = self._sessions.bystanders.set_apart(list(self._sessions))
+            if resting.sessions and need not in resting.totals:
+                resting.totals[need] = _total(resting.sessions, need)
+            self._totals[need] = _total(others, need, resting.totals.get(need))
         return self._totals[need]
 
-    def tell_gateways(self, claims: list[Claim]) -> None:
-        for session in self._sessions:
-            session.next_update.claims = claims
+    def at_hand(self, spec: JobSpec, need: Need) -> Supply:
+        """The part of the total that such a round would be dealt to."""
+        cell = self.cells.of(spec, need)
+        return _total(cell, need) if cell else self.total(need)
+
+    def consult(
+        self, open_round: OpenRound, labels: Labels, is_in_doubt: bool, lacks: bool, clock: float
+    ) -> None:
+        """Get from bystanders whatever the round is waiting to hear."""
+        seats, bystanders = open_round.seats, self._sessions.bystanders
+        is_blocked = seats.blocked and not self.cells.of(open_round.round.spec, open_round.need)
+        if lacks or is_blocked or (is_in_doubt and labels.unknown & ~seats.attempts.taken):
+            bystanders.recall(clock)
+        elif is_in_doubt:
+            bystanders.await_horizon(open_round, labels, clock)
 
     def eligible(self, spec: JobSpec) -> int:
         """The most live workers that one round of such a job could use."""
@@ -228,6 +235,27 @@ class Fleet:
                 if need.version != ANY_VERSION:
                     self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
         return [need.within(spec.deadline) for need in self._versions.get(spec.need.untimed, [])]
+
+
+def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> Supply:
+    """Only gateways that are prompt count toward its free slots."""
+    every = [session.offers(need) for session in sessions]
+    prompt = [supply for session, supply in zip(sessions, every, strict=True) if session.is_prompt]
+    if more is not None:
+        every, prompt = [*every, more], [*prompt, more]
+    return Supply(
+        live=sum(supply.live for supply in every),
+        able=sum(supply.able for supply in every),
+        free=sum(supply.free for supply in prompt),
+        unsure=sum(supply.unsure for supply in every),
+        room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
+        given=sum(supply.given for supply in every),
+        excused=sum(supply.excused for supply in every),
+        claims=tuple(claim for supply in prompt for claim in supply.claims),
+        stalled=sum(supply.stalled for supply in prompt),
+        overdue=sum(supply.overdue for supply in prompt),
+        held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
+    )
 
 
 def _usable_by(spec: JobSpec, need: Need, count: Callable[[Need], int]) -> int:

@@ -8,12 +8,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cache
 
+import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model.job import Need
 from tallyhouse.timers import LONGEST_GRACE_S
-from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Load, Report, Supply, Update
+from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Load, Report, Supply, Update, job_of
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
@@ -21,9 +22,10 @@ SPREAD = 8  # gateways that a shard prefers in a large cluster, at least
 PART_SEATS = 350  # of one round that one gateway is dealt, unless all have more
 SMALL_CLUSTER = 12  # with no more gateways than this, every shard uses all
 NO_SUPPLY, NO_LOAD = Supply(), Load()
-STAKE_S = 3.0  # which is longer than a gateway keeps waiting results without sending them again
-NEWS_S = 0.1  # for which news of other gateways' rounds gathers,
-BYSTANDER_NEWS_S = IDLE_BEAT_S - LEAD_BEAT_S  # and for a bystander, which then needs no other heartbeat
+STAKE_S = 3.0  # after it has described a round,
+MANY_RESULTS = 256  # or sent so many at once
+RESENT_S = 2.5  # which is longer than a gateway keeps waiting results without sending them again
+NEWS_S = 0.1  # for which news of other gateways' rounds gathers
 LAG_HALF_LIFE_S = 1.0
 FARTHEST_S = 0.25  # a round trip to a gateway
 DEAF_S = 0.3  # for which a gateway that is running has not had an update that was sent to it
@@ -66,11 +68,16 @@ class Session:
     joining_since: float = math.inf  # these two are as last reported
     excused_since: float = -math.inf
     load: Load = NO_LOAD
+    load_at_poll: Load | None = None  # when the bystanders were last polled, while there are any
     recovered: list[int] = field(default_factory=list)
-    has_stake_until: float = -math.inf  # it has lately had seats or results
+    has_stake_until: float = -math.inf  # it has lately had seats
+    late_jobs: dict[int, float] = field(default_factory=dict)  # whose late work waits there: until when
+    opened_seen: int = 0  # of the next update's openings, that are of no such job
     is_bystander: bool = False  # see bystanders.py
-    leeway_s: float = 0.0  # by which its next report may be later, since it was a bystander when last heard
+    was_bystander: bool = False  # as far as it knew, when it was last heard
     recalled_in: int = 0  # the serial of the update that ended that
+    leeway_s: float = 0.0  # after it was heard, for which it owed no report. Infinite until it is asked.
+    has_claims: bool = False  # of this leader's
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     peaks: dict[Need, tuple[int, float]] = field(default_factory=dict)  # live workers, and when they fell
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
@@ -102,16 +109,32 @@ class Session:
             self.update = Update(self.id, self.updates + 1)
         return self.update
 
+    @property
+    def polled_load(self) -> Load:
+        """As old as the bystanders', with which it can be compared while all loads rise."""
+        return self.load if self.is_bystander else self.load_at_poll or self.load
+
+    @property
+    def is_resting(self) -> bool:
+        """Whether it is a bystander that has answered every update."""
+        return self.leeway_s == math.inf
+
+    def silent_s(self, clock: float) -> float:
+        """For how long it has owed a report."""
+        return max(0.0, clock - self.heard - self.leeway_s)
+
     def stand_by(self) -> None:
-        self.is_bystander, self.leeway_s = True, IDLE_BEAT_S
+        self.is_bystander, self.was_bystander, self.updated_at = True, True, -math.inf
 
     def recall(self) -> None:
         if self.is_bystander:
             self.is_bystander, self.recalled_in = False, self.next_update.serial
             self.updated_at = -math.inf
 
-    def has_update(self, clock: float) -> bool:
+    def has_update(self, clock: float, stale_at: float) -> bool:
         """A gateway with no stake in the shard's rounds is told of them only now and then."""
+        if self.updated_at < stale_at and (not self.is_bystander or self.updated_at == -math.inf):
+            return True
         if (update := self.update) is None:
             return False
         is_urgent = (
@@ -119,14 +142,21 @@ class Session:
         )
         if is_urgent or update.recalls or update.noted or update.claims is not None:
             return True
-        gather_s = BYSTANDER_NEWS_S if self.is_bystander else NEWS_S
-        return clock < self.has_stake_until or clock >= self.updated_at + gather_s
+        if not self.is_bystander:
+            return clock < self.has_stake_until or bool(self.late_jobs) or clock >= self.updated_at + NEWS_S
+        if not self.late_jobs:
+            return False
+        opened, self.opened_seen = update.opened[self.opened_seen :], len(update.opened)
+        return bool(update.ended) or not self.late_jobs.keys().isdisjoint(map(job_of, opened))
 
     def take_update(self, clock: float) -> Update:
         if self.next_update.fills:
             self.recall()
         update, self.update = self.next_update, None
-        update.stand_by = self.is_bystander
+        update.stand_by, self.opened_seen = self.is_bystander, 0
+        if self.is_resting:
+            self.leeway_s = clock - self.heard
+            self.forget_lag(self.leeway_s)
         update.clock, self.updates, self.updated_at = clock, update.serial, clock
         self.unread.append((update.serial, clock))
         return update
@@ -144,11 +174,18 @@ class Session:
             self.deaf_at = self.cut_off_at = clock
         self.deafness = min(clock, report.deaf_at), report.deaf_to
         self.silent_since = min(clock, report.silent_since)
-        if report.results or report.rounds:
+        if self.late_jobs:
+            self.late_jobs = {job: until for job, until in self.late_jobs.items() if clock < until}
+        if report.results and len(report.results) < MANY_RESULTS * RESULT.itemsize and not report.rounds:
+            if clock > self.has_stake_until - RESENT_S:
+                keys = np.frombuffer(report.results, RESULT)["key"].tolist()
+                self.late_jobs |= dict.fromkeys(map(job_of, keys), clock + RESENT_S)
+        elif report.results or report.rounds:
             self.has_stake_until = clock + STAKE_S
             self.recall()
-        if not self.is_bystander and report.applied >= self.recalled_in:
-            self.leeway_s = 0.0
+        self.was_bystander = self.is_bystander or report.applied < self.recalled_in
+        self.leeway_s = math.inf if self.is_bystander and not self.unread else 0.0
+        self.is_prompt |= self.is_resting
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes

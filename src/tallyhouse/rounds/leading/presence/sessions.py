@@ -85,7 +85,7 @@ class Sessions:
         self._ran_out = -math.inf  # for the longest patience, as of the last `judge`
 
     def __iter__(self) -> Iterator[Session]:
-        return (session for session in self._named.values() if not session.lost)
+        return iter([session for session in self._named.values() if not session.lost])
 
     @property
     def judged_at(self) -> float:
@@ -94,7 +94,7 @@ class Sessions:
     @property
     def silent_s(self) -> float:
         """For how long most gateways had said nothing, as of the last `judge`."""
-        silences = [self._looked - session.heard - session.leeway_s for session in self]
+        silences = [session.silent_s(self._looked) for session in self]
         return statistics.median_low(silences) if silences else math.inf
 
     @property
@@ -107,6 +107,14 @@ class Sessions:
     def knows_fleet(self) -> bool:
         """Whether workers that no gateway reports can be taken not to exist."""
         return not (self.outlook.taking_over or self.outlook.outage or self.may_lack_workers)
+
+    @property
+    def is_troubled(self) -> bool:
+        """Whether workers may be changing nodes."""
+        outlook = self.outlook
+        return bool(
+            self.splits.missing or outlook.outage or outlook.greeted < self._lost_at + LONGEST_GRACE_S
+        )
 
     def __len__(self) -> int:
         return len(self._named)
@@ -132,7 +140,7 @@ class Sessions:
                 if old.lost:  # after a cut, each of its connections wakes in its own time
                     session.deaf_at = session.cut_off_at = clock
             if old and not old.lost:
-                session.heard, session.known_at = old.heard, old.known_at
+                session.heard, session.known_at = clock - old.silent_s(clock), old.known_at
                 session.joining_since = old.joining_since
                 session.replaced_at = old.heard if old.replaced_at is None else old.replaced_at
                 old.lost = True  # only its route has changed, unless its first report shows otherwise
@@ -150,8 +158,8 @@ class Sessions:
     def hear(self, session: Session, report: Report, clock: float) -> bool:
         """Returns whether this is the session's next report. One that cannot go on is replaced."""
         if session.lost:
-            if clock - session.heard < MOST_PATIENCE_S:  # it was only slow, as others may be
-                self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * (clock - session.heard)))
+            if session.silent_s(clock) < MOST_PATIENCE_S:  # it was only slow, as others may be
+                self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * session.silent_s(clock)))
             self.attach([session.name], clock)
         if session.lost or report.session != session.id or report.serial <= session.reports:
             return False
@@ -273,11 +281,13 @@ class Sessions:
         self._patience = max(LEAD_SILENT_S, self._patience - (clock - self._looked) * FORGET_RATE)
         if not self._rounds:  # gateways speak less often then
             self._busy_since = clock
-        self._measure_lag(clock - self._looked, clock)
+        sessions = list(self)
+        owing, resting = self.bystanders.set_apart(sessions)
+        self._measure_lag(owing, len(sessions), clock - self._looked, clock)
         self._looked = clock
         is_busy = self._busy_since + self._patience < clock
         patience = self._patience if is_busy else max(self._patience, IDLE_SILENT_S)
-        for session in self:
+        for session in owing:
             session.heard = min(clock, session.heard + stalled)
             session.slow_at = min(clock, session.slow_at + stalled)
             session.is_prompt = clock - max(session.heard + session.leeway_s, self._busy_since) < PROMPT_S
@@ -287,10 +297,10 @@ class Sessions:
                 self._end(session, max(session.heard + session.leeway_s, clock - GONE_S) + 2 * LEAD_BEAT_S)
         if self.takeover_ends is not None:
             self._take_over(self.takeover_ends + stalled, clock)
-        horizon = min((session.known_at for session in self), default=-math.inf)
-        greeted = min([horizon, read_until, *(session.joining_since for session in self)])
-        outage_ends = self.outages.grace_ends(self, self._surroundings.nodes, self._lost_at, horizon)
-        self.splits.judge(self, clock)
+        horizon = min([resting.known_at, *(each.known_at for each in owing)]) if sessions else -math.inf
+        greeted = min(horizon, read_until, resting.joining_since, *(each.joining_since for each in owing))
+        outage_ends = self.outages.grace_ends(sessions, self._surroundings.nodes, self._lost_at, horizon)
+        self.splits.judge(sessions, clock)
         if self.outlook.greeted > -math.inf:
             self.hearing.stop(self.outlook.greeted, min(greeted, outage_ends - LONGEST_GRACE_S))
         if self._succession.settle(self, horizon, clock):
@@ -299,14 +309,12 @@ class Sessions:
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
             greeted=greeted,
-            lagging={
-                session.number for session in self if session.is_stale or session.known_at < clock - LAG_S
-            },
+            lagging=resting.stale.union(each.number for each in owing if _lags(each, clock)),
             lost_at=self._lost_at,
             outage=not self.hearing.has_run(LONGEST_GRACE_S, outage_ends - LONGEST_GRACE_S, greeted)
-            or any(s.was_lost and not s.has_told_all for s in self),
+            or any(s.was_lost and not s.has_told_all for s in owing),
             taking_over=self.takeover_ends is not None,
-            has_bystanders=any(session.leeway_s for session in self),
+            has_bystanders=any(session.was_bystander for session in sessions),
             is_split=greeted < self.splits.split_at + LONGEST_GRACE_S,
             hearing=self.hearing,
             is_briefed=self._succession.is_briefed,
@@ -360,18 +368,19 @@ class Sessions:
         """Whether gateways have known of open rounds, and so had to report often, ever since then."""
         return self._busy_since + IDLE_BEAT_S < since
 
-    def _measure_lag(self, elapsed_s: float, clock: float) -> None:
+    def _measure_lag(self, sessions: list[Session], count: int, elapsed_s: float, clock: float) -> None:
+        """The rest of the `count` owe no report."""
         excused_s = 0.0 if self._is_busy(clock) else IDLE_BEAT_S
-        lags = {session: max(0.0, session.lag_s(clock) - excused_s) for session in self}
+        lags = {session: max(0.0, session.lag_s(clock) - excused_s) for session in sessions}
         if not lags:
             self.lag_s = 0.0
             return
         present = [lag_s for session, lag_s in lags.items() if not self._is_away(session, lag_s)]
-        self.lag_s = statistics.median_low(present + [0.0] * (len(lags) - len(present)))
+        self.lag_s = statistics.median_low(present + [0.0] * (count - len(present)))
         for session, lag_s in lags.items():
             session.forget_lag(elapsed_s)
             session.worst_lag_s = max(session.worst_lag_s, min(lag_s, MOST_PATIENCE_S))
-        usual_s = statistics.median_low(session.worst_lag_s for session in lags)
+        usual_s = statistics.median_low([each.worst_lag_s for each in lags] + [0.0] * (count - len(lags)))
         trusted_s = max(TRUSTED_LAG_S, TRUSTED_TIMES * usual_s)
         for session in lags:
             session.trust = min(1.0, max(0.0, 2 - session.worst_lag_s / trusted_s))
@@ -417,6 +426,10 @@ class Sessions:
         self._missing.lose(session, lost_at)
 
 
+def _lags(session: Session, clock: float) -> bool:
+    return session.is_stale or session.known_at + session.leeway_s < clock - LAG_S
+
+
 def _may_have_workers(session: Session, clock: float) -> bool:
     """Whether its gateway has run so lately that they need not have left it."""
-    return clock - max(session.heard, session.slow_at) < MOST_PATIENCE_S
+    return clock - max(session.heard + session.leeway_s, session.slow_at) < MOST_PATIENCE_S

@@ -21,23 +21,26 @@ class Splits:
         self.hearsay = Hearsay()
         self._surroundings = surroundings
         self._missing_since: dict[str, float] = {}
-        self._serving: list[str] = []
+        self._serving: dict[str, float] = {}
         self._judged_at = -math.inf
 
-    def serving(self, clock: float) -> list[str]:
+    def serving(self, clock: float) -> dict[str, float]:
         """Gateways take this for news, so a leader that has just thawed names none."""
-        return self._serving if clock < self._judged_at + LAG_S else []
+        return self._serving if clock < self._judged_at + LAG_S else {}
 
     def judge(self, sessions: Iterable[Session], clock: float) -> None:
         """`sessions` are those that are not lost."""
-        is_serving: dict[str, bool] = {}
+        nodes: set[str] = set()
+        self._serving, self._judged_at = {}, clock
         recovered: set[int] = set()
         for session in sessions:
             recovered.update(session.recovered)
-            node, is_open = session.name[1], session.opened_at is not None
-            is_serving[node] = is_serving.get(node) or (is_open and session.known_at > clock - LAG_S)
-        self._serving, self._judged_at = [node for node in is_serving if is_serving[node]], clock
-        self.missing = [node for node in self._surroundings.members if node not in is_serving]
+            nodes.add(node := session.name[1])
+            if session.opened_at is not None and session.known_at > clock - LAG_S:
+                self._serving[node] = clock
+            elif session.opened_at is not None and session.was_bystander:
+                self._serving.setdefault(node, session.known_at)
+        self.missing = [node for node in self._surroundings.members if node not in nodes]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
         groups, own = self._surroundings.groups, self._surroundings.place[0] + 1

@@ -11,10 +11,12 @@ On that node it goes to as few gateways as will do, since each describes its par
 Workers' loads stay even when shards' are not, since a node that is busier than the others passes rounds on.
 """
 
+import math
 from collections import defaultdict
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.wire.mesh import Load
 
 LEAST_WORKERS = 500  # idle in a home. A smaller fleet costs little however its rounds are spread.
 SPARE_TIMES = 2  # a round's seats, that its home must have in idle workers
@@ -36,24 +38,48 @@ def _pick_node(sessions: list[Session], need: Need, seats: int, own_node: str) -
     workers = sum(session.load.workers for session in sessions)
     if workers < LEAST_WORKERS:
         return []
+    own = [session for session in sessions if session.name[1] == own_node]
+    if _can_take(own, need, seats) and not (
+        _is_busier([each.load for each in own], [each.load for each in sessions])
+        and _is_busier([each.polled_load for each in own], [each.polled_load for each in sessions])
+    ):
+        return own
     nodes: dict[str, list[Session]] = defaultdict(list)
     for session in sessions:
         nodes[session.name[1]].append(session)
     usual = sum(session.load.tasks for session in sessions) / workers
-    own = nodes.get(own_node, [])
-    if _can_take(own, need, seats) and tasks_each(own) <= UNEVEN * usual:
-        return own
-    less_busy = [gateways for gateways in nodes.values() if tasks_each(gateways) <= usual]
-    return next((each for each in sorted(less_busy, key=tasks_each) if _can_take(each, need, seats)), [])
+    less_busy = [node for node, gateways in nodes.items() if tasks_each(gateways) <= usual]
+
+    def turn(node: str) -> tuple[float, bool, str]:
+        """By bystanders' old loads every shard would pick the same one, so each goes round from its own."""
+        if all(each.is_bystander for each in nodes[node]):
+            return math.inf, node < own_node, node
+        return tasks_each(nodes[node]), False, ""
+
+    return next(
+        (nodes[node] for node in sorted(less_busy, key=turn) if _can_take(nodes[node], need, seats)), []
+    )
+
+
+def _is_busier(own: list[Load], every: list[Load]) -> bool:
+    return _tasks_each(own) > UNEVEN * _tasks_each(every)
+
+
+def is_behind_relays(gateways: list[Session]) -> bool:
+    workers = sum(each.load.workers for each in gateways)
+    relayed = sum(each.load.relayed for each in gateways)
+    return relayed >= RELAYED_SHARE * workers and sum(each.load.relays for each in gateways) >= LEAST_RELAYS
 
 
 def _can_take(gateways: list[Session], need: Need, seats: int) -> bool:
-    workers = sum(each.load.workers for each in gateways)
-    relayed = sum(each.load.relayed for each in gateways)
-    if relayed < RELAYED_SHARE * workers or sum(each.load.relays for each in gateways) < LEAST_RELAYS:
+    if not is_behind_relays(gateways):
         return False
     return sum(each.idle_workers(need) for each in gateways) >= max(LEAST_WORKERS, SPARE_TIMES * seats)
 
 
 def tasks_each(gateways: list[Session]) -> float:
-    return sum(each.load.tasks for each in gateways) / max(1, sum(each.load.workers for each in gateways))
+    return _tasks_each([each.load for each in gateways])
+
+
+def _tasks_each(loads: list[Load]) -> float:
+    return sum([each.tasks for each in loads]) / max(1, sum([each.workers for each in loads]))

@@ -15,7 +15,7 @@ less than a task takes, and a grace in case that one is lost too.
 import itertools
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ from tallyhouse.rounds.leading.presence.gateways import (
     deal_by_node,
     preferred,
 )
+from tallyhouse.rounds.leading.presence.outlook import LAG_S
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.homes import home
 from tallyhouse.rounds.leading.seating.labels import Labels, forfeited, label
@@ -122,7 +123,8 @@ class Offers:
 
     def sure_labels(self, open_round: Seating, counted_twice: int) -> Labels:
         """A seat is dealt in hope of a worker, but sealed as waiting only for a sure one."""
-        lagging = (each for each in self.sessions if each.number in self.sessions.outlook.lagging)
+        behind, lately = self.sessions.outlook.lagging, self.sessions.judged_at - LAG_S
+        lagging = (each for each in self.sessions if each.number in behind or each.known_at < lately)
         doubtful = counted_twice + sum(self._candidates(open_round, each) for each in lagging)
         return self.labels(open_round, doubtful)
 
@@ -249,7 +251,7 @@ class Offers:
         wanted = seats.bit_count()
         sessions = [
             session
-            for session in self.sessions
+            for session in self._within_reach(open_round)
             if table.shares.get(session.number, _NO_SHARE).has_terms or session.can_take_input(size)
         ]
         is_new = seats == table.seats and not table.shares and isinstance(open_round, OpenRound)
@@ -287,8 +289,9 @@ class Offers:
         need, table = open_round.need, open_round.seats
         if clock - self._withdrawn_since > WITHDRAW_S:
             self._withdrawn, self._withdrawn_since = {}, clock
-        spare = sum(self._spare(open_round, session) for session in self.sessions)
-        idle = sum(self._idle(open_round, session) for session in self.sessions)
+        sessions = self._within_reach(open_round)
+        spare = sum(self._spare(open_round, session) for session in sessions)
+        idle = sum(self._idle(open_round, session) for session in sessions)
         idle -= self._withdrawn.get(need, 0)
         for session in self.sessions:
             share = table.shares.get(session.number, _NO_SHARE)
@@ -303,6 +306,9 @@ class Offers:
                 session.next_update.fills.append(
                     FillSeats(open_round.round.key, withdraw=bitmaps.pack(seats))
                 )
+
+    def _within_reach(self, open_round: Seating) -> Iterable[Session]:
+        return self._fleet.cells.of(open_round.round.spec, open_round.need) or self.sessions
 
     def _unseated(self, open_round: Seating) -> Workers:
         spec, need = open_round.round.spec, open_round.need
@@ -339,7 +345,8 @@ class Offers:
 
     def _awaits_window(self, open_round: Seating, able: list[Session]) -> bool:
         """Whether a gateway with idle workers will be able to take the input in a moment."""
-        return any(session not in able and self._idle(open_round, session) for session in self.sessions)
+        sessions = self._within_reach(open_round)
+        return any(session not in able and self._idle(open_round, session) for session in sessions)
 
     def terms(self, open_round: OpenRound) -> Terms:
         round_ = open_round.round

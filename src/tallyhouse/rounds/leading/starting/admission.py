@@ -135,11 +135,6 @@ class Admission:
     def has_jobs(self) -> bool:
         return bool(self._lines or self._aside or self._cancelled)
 
-    @property
-    def awaits_slots(self) -> bool:
-        """Whether news of free slots could start an input. It cannot for a job that stands aside."""
-        return any(line.claims for line in self._lines.values())
-
     def review(self, job: Job) -> None:
         spec = job.spec
         if spec.every is None and job.queue and job.queue[0].is_withdrawn:
@@ -172,8 +167,7 @@ class Admission:
                 self.review(job)
         opens: list[Open] = []
         for need, line in sorted(self._lines.items(), key=lambda item: item[1].started):
-            for tag, part in _parts(need):
-                line.flows[tag].measure(self._fleet.total(part), clock)
+            self._measure_flows(need, line, clock)
             opens += self._serve_in_order(line, clock)
             if len(line.jobs) > 1 and clock >= line.pass_at:
                 opens += self._serve_past_head(line, clock)
@@ -183,8 +177,11 @@ class Admission:
                 break
         opens += self._open_withdrawn(clock)
         claims = [claim for line in self._lines.values() for claim in line.claims]
-        if self._announcer.is_due(claims, any(line.is_contested for line in self._lines.values()), clock):
-            self._fleet.tell_gateways(claims)
+        is_due = self._announcer.is_due(
+            claims, any(line.is_contested for line in self._lines.values()), clock
+        )
+        if self._fleet.cells.follow(claims, clock) or is_due:
+            self._fleet.cells.tell(claims)
         return opens
 
     def open_at_once(self, job: Job, clock: float) -> Open | None:
@@ -197,6 +194,14 @@ class Admission:
         if opening := self._open(job, self._fleet.choices(job, spec), _Line(), clock):
             self._opened_by_job[job.id] += 1
         return opening
+
+    def _measure_flows(self, need: Need, line: _Line, clock: float) -> None:
+        head = self._jobs.get(line.claims[0].job) if line.claims else None
+        if head and self._fleet.cells.of(head.spec, line.claims[0].need):
+            line.flows[""].measure(self._fleet.at_hand(head.spec, line.claims[0].need), clock)
+            return
+        for tag, part in _parts(need):
+            line.flows[tag].measure(self._fleet.total(part), clock)
 
     def _stands_aside(self, job: Job, clock: float) -> bool:
         """Whether it waits for anything but slots: memory, its leader, restored workers, or its pace."""
@@ -254,7 +259,8 @@ class Admission:
             line.free_since = math.inf
         others = [rival for _, part, _ in parts for rival in self._rivals_of(head, part)]
         line.is_contested = bool(others)
-        weight = self._waiting_weight(line, priority) if others else head.spec.weight
+        is_weighed = others or self._fleet.cells.are_allowed
+        weight = self._waiting_weight(line, priority) if is_weighed else head.spec.weight
         line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
         line.claims = []
         for tag, part, supply in parts:
@@ -271,7 +277,7 @@ class Admission:
 
     def _rivals_of(self, job: Job, need: Need) -> list[Rival]:
         """`need` is that of some of its seats."""
-        supply, own_line = self._fleet.total(need), job.spec.need.untimed
+        supply, own_line = self._fleet.at_hand(job.spec, need), job.spec.need.untimed
         if supply.claims and (own_line, need) not in self._rivals:
             self._rivals[own_line, need] = [
                 rival for rival in rivals.rivals_in(supply) if not self._is_of_line(rival.claim, own_line)
@@ -399,7 +405,7 @@ class Admission:
 
     def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:
         """Once a round has waited in vain for stalled workers, they count as overdue if its floor allows."""
-        supply = self._fleet.total(need)
+        supply = self._fleet.at_hand(job.spec, need)
         if supply.stalled > supply.overdue and _ran_out_of_time(job):
             is_spared = supply.able - supply.stalled >= spec.floor_count
             return replace(supply, overdue=supply.stalled) if is_spared else supply
