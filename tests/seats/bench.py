@@ -140,7 +140,7 @@ class Bench:
     def __init__(self, shards=1, **spec):
         self.now, self.workers, self.inputs_sent = 100.0, [], Counter()
         self.nodes = {name: Node(self, name) for name in "abc"}
-        self.shards = {number: self._new_shard() for number in range(1, shards + 1)}
+        self.shards = {number: self._new_shard(shards) for number in range(1, shards + 1)}
         self._homes, self._terms, self._requests = {}, itertools.count(1), itertools.count()
         self.elect()
         self.job(1, **spec)
@@ -216,9 +216,9 @@ class Bench:
             if leaders:
                 self._step_leaders()
 
-    def _new_shard(self):
+    def _new_shard(self, shards=1):
         surroundings = Surroundings(lambda name: self.nodes[name[1]].gone, nodes=len(self.nodes))
-        self.surroundings = surroundings
+        self.surroundings, surroundings.place = surroundings, (0, shards)
         shard = Shard("test", ShardClock(0.0), surroundings, Random(0))
         for name in self.nodes:
             shard.attach((0, name), self.now)

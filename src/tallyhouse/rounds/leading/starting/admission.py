@@ -5,7 +5,7 @@ a round as soon as one of these holds:
 
 - The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
   exist are counted, so with too few alive a round starts, and seals short on time.
-- Its recent rounds had time to spare, and few of this shard's seats are waiting. A short queue at gateways
+- Its recent rounds had time to spare, and few seats are waiting. A short queue at gateways
   keeps slots from idling between tasks.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
   That counts only once enough workers for its quorum have had a slot come free meanwhile.
@@ -29,31 +29,33 @@ import bisect
 import heapq
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from tallyhouse.model.fairness import FairShares, Rank
+from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.starting import rivals
 from tallyhouse.rounds.leading.starting.arrears import Arrears
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
+from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
 from tallyhouse.rounds.leading.starting.overload import Overload
-from tallyhouse.rounds.leading.starting.rivals import Announcer, Rival
+from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
-    Flow,
     has_room,
     has_slots_to_spare,
-    may_start_now,
+    has_spare_time,
+    has_waited_enough,
+    needed_of,
     seats_lacking,
 )
+from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
@@ -63,47 +65,8 @@ ENTRY_OPENS = 200  # rounds, or panels' tags
 SMALL_SEATS = 16
 SMALL_OPENS = 4  # of so few seats, opened together, that count as one of those
 TURNS = 2  # at least, that each job in line has in one entry's openings
-SAVE_S = 0.75  # under a second, since an input whose slots are free must start promptly
+NEWS_S = 0.1  # in which a new line's rivals hear of it, and it of their last starts
 PASS_GAP_S = 0.0002  # between looks behind a line's head, for each job in it, which bounds the work
-
-
-@dataclass(slots=True)
-class _Line:
-    jobs: list[tuple[Rank, int, int]] = field(default_factory=list)  # a heap of ranks, places and jobs
-    shares: FairShares = field(default_factory=FairShares)
-    flows: dict[str, Flow] = field(default_factory=lambda: defaultdict(Flow))  # by the tags of `_parts`
-    clock_offsets: dict[int, float] = field(default_factory=dict)  # by priority, from a rank to a turn
-    claims: list[Claim] = field(default_factory=list)  # of its head
-    is_contested: bool = False  # it has rivals
-    saving_since: float = math.inf  # when the head first had to leave slots free
-    free_since: float = math.inf  # likewise for all heads in a row, while some slot was always free
-    started: float = 0.0  # a virtual time, by which lines take turns when few rounds may start
-    pass_at: float = 0.0  # when next to look for jobs that can pass it
-    stride: float = 0.0  # see rivals.team_stride. Unless it is 0, a turn is its offset alone.
-
-    def turn(self, rank: Rank) -> float:
-        return (0.0 if self.stride else rank.start) + self.clock_offsets.get(-rank.negated_priority, 0.0)
-
-    def advance(self, rank: Rank, by: float) -> None:
-        self.clock_offsets[-rank.negated_priority] = self.clock_offsets.get(-rank.negated_priority, 0.0) + by
-
-    def catch_up(self, rank: Rank, turn: float) -> None:
-        self.advance(rank, max(0.0, turn - self.turn(rank)))
-
-    def set_stride(self, rank: Rank, stride: float) -> None:
-        """The turn stays as it is."""
-        turn, self.stride = self.turn(rank), stride
-        self.advance(rank, turn - self.turn(rank))
-
-    def is_saving(self, clock: float) -> bool:
-        """Whether other jobs must leave the head the slots that it could use."""
-        return clock < self.saving_since + SAVE_S
-
-    def pop_head(self) -> None:
-        heapq.heappop(self.jobs)
-        self.saving_since = math.inf
-        for flow in self.flows.values():
-            flow.turn_at = flow.head_since = math.inf
 
 
 class Admission:
@@ -115,18 +78,19 @@ class Admission:
         fleet: Fleet,
         overload: Overload,
         arrears: Arrears,
+        surroundings: Surroundings,
         must_wait: Callable[[JobSpec, float], bool],
     ) -> None:
-        self._arrears = arrears
+        self._arrears, self._surroundings = arrears, surroundings
         self._jobs, self._fleet, self._overload, self._must_wait = jobs, fleet, overload, must_wait
-        self._lines: dict[Need, _Line] = {}
+        self._lines: dict[Need, Line] = {}
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
         self._serials = itertools.count()
         self._aside: set[int] = set()  # jobs that are out of line for now: see `_stands_aside`
         self._cancelled: set[int] = set()  # jobs whose next inputs were withdrawn
         self._demand: dict[Need, Demand] = {}
         self._started = 0.0  # the virtual time of the last round that any line started
-        self._opened = 0.0
+        self._opened = self._clock = 0.0
         self._opened_by_job: Counter[int] = Counter()
         self._announcer = Announcer()
         self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
@@ -146,7 +110,7 @@ class Admission:
             return
         if job.id in self._places or spec.every is not None or not may_start(job) or job.room <= 0:
             return
-        self._join(self._lines.setdefault(spec.need.untimed, _Line(started=self._started)), job)
+        self._join(self._lines.setdefault(spec.need.untimed, Line(started=self._started)), job)
 
     def withdraw(self, job_id: int) -> None:
         """For a job whose definition or state has changed. Review it afterwards."""
@@ -161,6 +125,7 @@ class Admission:
             self._demand.setdefault(need.untimed, Demand()).add(part)
 
     def open_queued(self, clock: float) -> list[Open]:
+        self._clock = clock
         for job in [self._jobs[job_id] for job_id in self._aside]:
             if not self._stands_aside(job, clock):
                 self._aside.remove(job.id)
@@ -171,7 +136,7 @@ class Admission:
             opens += self._serve_in_order(line, clock)
             if len(line.jobs) > 1 and clock >= line.pass_at:
                 opens += self._serve_past_head(line, clock)
-            if not line.jobs:
+            if not line.jobs and not self._lingers(line):
                 del self._lines[need]
             if self._opened >= ENTRY_OPENS:
                 break
@@ -191,11 +156,11 @@ class Admission:
             return None
         if job.id in self._aside or job.id in self._cancelled or self._stands_aside(job, clock):
             return None
-        if opening := self._open(job, self._fleet.choices(job, spec), _Line(), clock):
+        if opening := self._open(job, self._fleet.choices(job, spec), Line(), clock):
             self._opened_by_job[job.id] += 1
         return opening
 
-    def _measure_flows(self, need: Need, line: _Line, clock: float) -> None:
+    def _measure_flows(self, need: Need, line: Line, clock: float) -> None:
         head = self._jobs.get(line.claims[0].job) if line.claims else None
         if head and self._fleet.cells.of(head.spec, line.claims[0].need):
             line.flows[""].measure(self._fleet.at_hand(head.spec, line.claims[0].need), clock)
@@ -220,13 +185,13 @@ class Admission:
             opens += [Open(job.id, clock, 0, UNDECIDED) for _ in withdrawn]
         return opens
 
-    def _join(self, line: _Line, job: Job) -> None:
+    def _join(self, line: Line, job: Job) -> None:
         spec = job.spec
         rank = line.shares.rank(job.id, spec.priority, spec.weight, 0)  # it pays when it starts a round
         place = self._places[job.id] = next(self._serials)
         heapq.heappush(line.jobs, (rank, place, job.id))
 
-    def _serve_in_order(self, line: _Line, clock: float) -> list[Open]:
+    def _serve_in_order(self, line: Line, clock: float) -> list[Open]:
         opens: list[Open] = []
         while line.jobs:
             rank, place, job_id = line.jobs[0]
@@ -248,7 +213,7 @@ class Admission:
                 break
         return opens
 
-    def _claim(self, line: _Line, head: Job, need: Need, clock: float) -> None:
+    def _claim(self, line: Line, head: Job, need: Need, clock: float) -> None:
         """For a head that has to wait. It saves all the slots that it is short of, and enough of others."""
         priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head.spec)
         parts = [(tag, part, self._supply(head, specs[tag], part)) for tag, part in _parts(need)]
@@ -258,7 +223,7 @@ class Admission:
         else:
             line.free_since = math.inf
         others = [rival for _, part, _ in parts for rival in self._rivals_of(head, part)]
-        line.is_contested = bool(others)
+        line.is_contested, line.claimed_since = bool(others), min(line.claimed_since, clock)
         is_weighed = others or self._fleet.cells.are_allowed
         weight = self._waiting_weight(line, priority) if is_weighed else head.spec.weight
         line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
@@ -269,9 +234,22 @@ class Admission:
             enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
             saves = slots if line.is_saving(clock) else 0
-            line.claims.append(Claim(part, priority, head.id, turn, _lead(head.spec, line), saves, weight))
+            seats = needed_of(specs[tag], supply) if is_short or saves else 0
+            claim = Claim(part, priority, head.id, turn, line.lead(head.spec), saves, weight, seats)
+            line.claims.append(self._with_demand(claim))
 
-    def _waiting_weight(self, line: _Line, priority: int) -> float:
+    def _with_demand(self, claim: Claim) -> Claim:
+        demand = self._demand.get(claim.need.untimed, Demand())
+        return replace(claim, untried=demand.untried, blocked=demand.blocked)
+
+    def _lingers(self, line: Line) -> bool:
+        """For one with no jobs left. Its rivals must know of its last seats until those have workers."""
+        claims = (self._with_demand(replace(claim, saves=0, seats=0)) for claim in line.claims)
+        line.claims = [claim for claim in claims if claim.untried or claim.blocked]
+        last = self._jobs.get(line.claims[0].job) if line.claims and line.is_contested else None
+        return last is not None and bool(last.open_count or self._opened_by_job[last.id])
+
+    def _waiting_weight(self, line: Line, priority: int) -> float:
         specs = (self._jobs[job].spec for _, place, job in line.jobs if self._places.get(job) == place)
         return sum(spec.weight for spec in specs if spec.priority == priority)
 
@@ -287,17 +265,40 @@ class Admission:
     def _is_of_line(self, claim: Claim, line: Need) -> bool:
         return claim.job in self._jobs and self._jobs[claim.job].spec.need.untimed == line
 
-    def _ahead_of(self, job: Job, need: Need, line: _Line | None) -> list[Rival]:
-        """A head waits its turn only once its rivals can see its claim, by which they catch up with it."""
-        others, spec, turn, lead = self._rivals_of(job, need), job.spec, -math.inf, 0.0
-        if others and line and line.jobs:
+    def _standing(self, job: Job, need: Need, line: Line | None, needed: int) -> tuple[list[Rival], Crowd]:
+        """The rivals that are ahead of it, and what they all may take.
+
+        A head waits its turn only once its rivals can see its claim, by which they catch up with it.
+        """
+        others, spec, untried = self._rivals_of(job, need), job.spec, self._demand[need.untimed].untried
+        if not others:
+            return [], self._unheard_of(job, need, untried, needed)
+        turn, lead = -math.inf, 0.0
+        if line and line.jobs:
             rank = line.jobs[0][0]
             line.catch_up(rank, rivals.front_turn(others, spec.priority))
-            if any(self._is_of_line(claim, spec.need.untimed) for claim, _ in self._fleet.total(need).claims):
-                turn, lead = line.turn(rank), _lead(spec, line)
-        return rivals.ahead_of(others, spec.priority, turn, lead)
+            if self._is_seen(job, need):
+                turn, lead = line.turn(rank), line.lead(spec)
+        place = turn if lead and not self._is_new(job) else math.inf
+        own = Claim(need, spec.priority, job.id, place, untried=untried)
+        return rivals.ahead_of(others, spec.priority, turn, lead), rivals.crowd_of(others, own)
 
-    def _serve_past_head(self, line: _Line, clock: float) -> list[Open]:
+    def _unheard_of(self, job: Job, need: Need, untried: int, needed: int) -> Crowd:
+        """Until a line's claim comes back alone, every other shard may be starting as much as this one."""
+        if not self._is_new(job) or self._is_seen(job, need):
+            return ALONE
+        seats = (untried + (0 if has_spare_time(job) else needed)) * (self._surroundings.place[1] - 1)
+        return Crowd(seats, seats)
+
+    def _is_seen(self, job: Job, need: Need) -> bool:
+        claims = self._fleet.total(need).claims
+        return any(self._is_of_line(claim, job.spec.need.untimed) for claim, _ in claims)
+
+    def _is_new(self, job: Job) -> bool:
+        line = self._lines.get(job.spec.need.untimed)
+        return line is None or self._clock < line.claimed_since + NEWS_S
+
+    def _serve_past_head(self, line: Line, clock: float) -> list[Open]:
         """The jobs behind the head are served in their own order, for as long as any has free slots."""
         opens: list[Open] = []
         line.pass_at = clock + PASS_GAP_S * len(line.jobs)
@@ -319,7 +320,7 @@ class Admission:
         line.jobs = sorted(still_waiting)
         return opens
 
-    def _rejoin(self, line: _Line, job: Job, rank: Rank, count: int = 1) -> None:
+    def _rejoin(self, line: Line, job: Job, rank: Rank, count: int = 1) -> None:
         """After it has opened so many rounds, if it can open another."""
         spec = job.spec
         line.shares.served(rank)
@@ -339,7 +340,7 @@ class Admission:
             return None
         return self._open(job, choices, None, clock)
 
-    def _open(self, job: Job, choices: list[Need], line: _Line | None, clock: float) -> Open | None:
+    def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
         specs = _specs(job.spec)
         if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
@@ -353,13 +354,16 @@ class Admission:
                 supply = self._supply(job, specs[tag], part)
                 demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
+                ahead, crowd = self._standing(job, part, line, needed_of(specs[tag], supply))
                 if has_rounds and self._fleet.is_away(specs[tag], part):
                     may_open = False
-                elif supply.claims and (ahead := self._ahead_of(job, part, line)):
-                    may_open &= has_slots_to_spare(specs[tag], supply, demand, ahead)
-                elif not (line and self._takes_what_it_saved(job, part, demand, line, clock)):
-                    flow = line.flows[tag] if line else None
-                    may_open &= may_start_now(job, specs[tag], supply, demand, flow, clock)
+                elif ahead:
+                    may_open &= has_slots_to_spare(specs[tag], supply, demand, crowd, ahead)
+                elif not has_room(job, specs[tag], supply, demand, crowd, line.flows[tag] if line else None):
+                    may_open &= line is not None and (
+                        has_waited_enough(specs[tag], supply, demand, crowd, line.flows[tag], clock)
+                        or self._takes_what_it_saved(job, part, crowd, line, clock)
+                    )
             if may_open:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
@@ -370,7 +374,7 @@ class Admission:
                 return Open(job.id, clock, live, need.version)
         return None
 
-    def _open_more(self, job: Job, need: Need, line: _Line) -> int:
+    def _open_more(self, job: Job, need: Need, line: Line) -> int:
         """How many small rounds a head opens with the one that it just has: its part of those that fit."""
         spec, opened = job.spec, self._opened_by_job[job.id] + 1
         supply, demand = self._supply(job, spec, need), self._demand.get(need.untimed)
@@ -391,7 +395,8 @@ class Admission:
 
         def is_too_many(count: int) -> bool:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
-            fits = has_room(job, spec, supply, before, line.flows[""])
+            crowd = self._unheard_of(job, need, before.untried, seats)
+            fits = has_room(job, spec, supply, before, crowd, line.flows[""])
             return not fits or bool(memory_refusal(self._jobs, job, opened + count))
 
         count = bisect.bisect_left(range(most), True, key=is_too_many)
@@ -411,8 +416,10 @@ class Admission:
             return replace(supply, overdue=supply.stalled) if is_spared else supply
         return supply
 
-    def _takes_what_it_saved(self, head: Job, need: Need, demand: Demand, line: _Line, clock: float) -> bool:
-        if line.is_saving(clock) or demand.blocked or demand.untried or not _frees_slots_in_time(head):
+    def _takes_what_it_saved(self, head: Job, need: Need, crowd: Crowd, line: Line, clock: float) -> bool:
+        demand = self._demand[need.untimed]
+        waiting = demand.blocked + demand.untried + crowd.blocked + crowd.wanting
+        if line.is_saving(clock) or waiting or not _frees_slots_in_time(head):
             return False
         in_line = (-rank.negated_priority for rank, _, _ in line.jobs)
         elsewhere = (rival.claim.priority for rival in self._rivals_of(head, need))
@@ -427,12 +434,6 @@ def _parts(need: Need) -> list[tuple[str, Need]]:
 def _specs(spec: JobSpec) -> dict[str, JobSpec]:
     """Under the same tags."""
     return spec.by_tag if spec.panel else {"": spec}
-
-
-def _lead(spec: JobSpec, line: _Line) -> float:
-    """By how much a head's turn may be later than a rival's. News of the rival's takes a moment to come."""
-    seats = spec.fanout + sum(flow.turnover for flow in line.flows.values()) * QUEUE_S
-    return seats * line.stride if line.stride else seats / spec.weight
 
 
 def _share_workers(need: Need, other: Need) -> bool:

@@ -12,6 +12,10 @@ line has had, at the line's share of its team's weight.
 
 A job with a rival ahead starts only on free slots which that rival cannot use, or is not saving. It saves
 them for only so long, as from the jobs in its own line (see admission.py).
+
+Leaders all see the same free slots, and hear of each other's starts only a moment later. So each leaves one
+round's slots to every rival that is before it in the order of turns, and expects the rivals that are level
+with it to start as much as it does. Together they then take each slot once.
 """
 
 import math
@@ -30,14 +34,26 @@ class Rival(NamedTuple):
     room: tuple[int, ...]  # the part of `Supply.room` that is on workers which it could use too
 
 
+class Crowd(NamedTuple):
+    """What a line's rivals have of its workers, in seats, beyond what the supply shows."""
+
+    taking: int = 0  # of the slots that look free
+    wanting: int = 0  # the same, if as many were free as they could use
+    blocked: int = 0  # at gateways
+    is_before: bool = False  # one of them is to start a round first
+
+
+ALONE = Crowd()
+
+
 def rivals_in(supply: Supply) -> list[Rival]:
-    """For the sum of all gateways' supplies, in which each names a claim as it last heard it."""
+    """For the sum of all gateways' supplies. The oldest word counts, since some of the room is as old."""
     rivals: dict[tuple[int, Need, int], Rival] = {}
     for claim, room in supply.claims:
         name = claim.job, claim.need, claim.priority
         if known := rivals.get(name):
             room = tuple(map(sum, zip(room, known.room, strict=True)))
-            claim = known.claim if known.claim.turn > claim.turn else claim
+            claim = known.claim if known.claim.turn < claim.turn else claim
         rivals[name] = Rival(claim, room)
     return list(rivals.values())
 
@@ -66,6 +82,23 @@ def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -
         return claim.turn + min(lead, claim.lead) < turn
 
     return [rival for rival in rivals if is_ahead(rival.claim)]
+
+
+def crowd_of(rivals: Iterable[Rival], own: Claim) -> Crowd:
+    taking = wanting = blocked = firsts = 0
+    for claim, room in rivals:
+        may_start = claim.seats and (claim.saves or claim.seats <= room[0])
+        is_before = may_start and _order(claim) < _order(own)
+        is_level = may_start and claim.priority == own.priority
+        seats = claim.untried + (claim.seats if is_before else 0) + (own.untried if is_level else 0)
+        taking += min(seats, room[-1])
+        if claim.priority >= own.priority:
+            wanting, blocked, firsts = wanting + seats, blocked + claim.blocked, firsts + is_before
+    return Crowd(taking, wanting, blocked, firsts > 0)
+
+
+def _order(claim: Claim) -> tuple[int, float, int]:
+    return -claim.priority, claim.turn, claim.job
 
 
 def room_elsewhere(supply: Supply, ahead: Iterable[Rival]) -> list[int]:

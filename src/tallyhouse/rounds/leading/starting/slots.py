@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.starting import rivals
-from tallyhouse.rounds.leading.starting.rivals import Rival
+from tallyhouse.rounds.leading.starting.rivals import Crowd, Rival
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import HELD_S, ROOM_DEPTHS, Supply
 
@@ -36,7 +36,7 @@ class Flow:
             self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
 
 
-def _needed(spec: JobSpec, supply: Supply) -> int:
+def needed_of(spec: JobSpec, supply: Supply) -> int:
     seats = min(spec.fanout, supply.able)
     return min(seats, spec.quorum_count(seats))
 
@@ -46,7 +46,7 @@ def seats_lacking(spec: JobSpec, supply: Supply, demand: Demand, room: Sequence[
 
     But a round that cannot do without overdue workers would be waiting for them, and so has their slots.
     """
-    needed = _needed(spec, supply)
+    needed = needed_of(spec, supply)
     indispensable = max(0, needed - (supply.able - supply.overdue))
     spoken_for = min(demand.blocked, supply.stalled - indispensable)
     return demand.untried + spoken_for + needed - _room_at(demand.rounds + 1, room)
@@ -67,40 +67,55 @@ def _room_at(depth: int, room: Sequence[int]) -> float:
     return room[at] + slope * (depth - ROOM_DEPTHS[at])
 
 
-def has_slots_to_spare(spec: JobSpec, supply: Supply, demand: Demand, ahead: list[Rival]) -> bool:
+def _lacking_beside(others: float, spec: JobSpec, supply: Supply, demand: Demand) -> float:
+    """Once others have had so many of the free slots."""
+    lacking = seats_lacking(spec, supply, demand, supply.room)
+    return max(lacking, others + demand.untried + needed_of(spec, supply) - supply.room[-1])
+
+
+def has_slots_to_spare(
+    spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd, ahead: list[Rival]
+) -> bool:
     """Whether it can start without taking a slot from the rivals that are ahead of it."""
-    needed = _needed(spec, supply)
+    needed = needed_of(spec, supply)
     left_free = supply.room[-1] - demand.untried - needed
     leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
     room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
-    return not needed or seats_lacking(spec, supply, demand, room) <= 0
+    return not needed or (left_free >= crowd.taking and seats_lacking(spec, supply, demand, room) <= 0)
 
 
-def has_room(job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: Flow | None) -> bool:
-    """In free slots, or in the short queue at gateways."""
-    seats, lacking = min(spec.fanout, supply.able), seats_lacking(spec, supply, demand, supply.room)
-    if lacking <= 0 or not seats:
-        return True
-    if flow is None or demand.blocked + lacking > max(seats, min(supply.able, flow.turnover * QUEUE_S)):
-        return False
-    spare = supply.able - _needed(spec, supply)
-    return _has_spare_time(job) and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare
-
-
-def may_start_now(
-    job: Job, spec: JobSpec, supply: Supply, demand: Demand, flow: Flow | None, clock: float
+def has_room(
+    job: Job, spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd, flow: Flow | None
 ) -> bool:
-    """`spec` is the job's, or that of one tag in its panel."""
-    if has_room(job, spec, supply, demand, flow):
+    """In free slots, or in the short queue at gateways, which all lines share.
+
+    A slot that has just come free is reported as room, though a blocked seat is about to take it.
+    """
+    seats, queue = min(spec.fanout, supply.able), flow.turnover * QUEUE_S if flow else 0.0
+    taken = crowd.taking + min(crowd.blocked, queue + supply.stalled)
+    if not seats or _lacking_beside(taken, spec, supply, demand) <= 0:
         return True
-    if flow is None:
+    waiting = demand.blocked + crowd.blocked + _lacking_beside(crowd.wanting, spec, supply, demand)
+    if flow is None or waiting > max(seats, min(supply.able, queue)):
         return False
-    needed = _needed(spec, supply)
+    spare = supply.able - needed_of(spec, supply)
+    return has_spare_time(job) and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare
+
+
+def has_waited_enough(
+    spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd, flow: Flow, clock: float
+) -> bool:
+    """For a head with no room: whether others have taken the slots that it would have had to queue for."""
+    if crowd.is_before:
+        flow.turn_at = flow.head_since = math.inf
+        return False
+    needed = needed_of(spec, supply)
     spare = supply.able - needed
-    flow.turn_at = min(flow.turn_at, flow.taken + demand.blocked + demand.untried + needed)
+    queued = demand.blocked + demand.untried + crowd.blocked + crowd.wanting
+    flow.turn_at = min(flow.turn_at, flow.taken + queued + needed)
     flow.head_since = min(flow.head_since, clock)
     return flow.taken >= flow.turn_at and _held(supply, clock - flow.head_since - HELD_NEWS_S) <= spare
 
 
-def _has_spare_time(job: Job) -> bool:
+def has_spare_time(job: Job) -> bool:
     return bool(job.recent) and max(took for _, took in job.recent) <= SPARE_TIME_SHARE * job.spec.deadline
