@@ -55,6 +55,7 @@ class FleetLog(Struct, kw_only=True):
     frames_sent: int
     frames_received: int
     cpu_s: float
+    stalls: list[tuple[float, float]] = []  # of the whole process
 
 
 class RelayLog(Struct, kw_only=True):

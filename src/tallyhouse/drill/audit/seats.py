@@ -9,7 +9,7 @@ The bounds, some of which are in vacancies.py. truth.py defines gone and due.
 - Owed: At least the unfilled seats whose task a due worker has.
 - Running: No seat whose workers have all been gone for 2 s, and no seat that never had a task.
 - Unknown: No seat whose workers have all been gone for 2 s and the patience, unless a node was lately starved
-  or under a fault.
+  or under a fault. Patience is not counted while a process of the drill's own fleet stalls.
 - Waiting: At most the matching workers that are not gone and have not answered the round.
 - Unoffered: None, while more due, matching workers lack a seat than seats are waiting. Workers that could
   have been benched are left out.
@@ -30,6 +30,7 @@ from numpy.typing import NDArray
 from tallyhouse.drill.audit.findings import Findings
 from tallyhouse.drill.audit.joins import Keys, Mask, seat_keys
 from tallyhouse.drill.audit.ledger import Ledger
+from tallyhouse.drill.audit.spans import Times
 from tallyhouse.drill.audit.truth import LONGEST_GRACE_S, STALE_S, patience_s, touches
 from tallyhouse.drill.audit.vacancies import Spares
 from tallyhouse.drill.records import TASK_TIMES, Rows
@@ -77,14 +78,15 @@ class SeatBounds:
         used = ended | let_down & ~truth.draining.cover(worker, latest, latest)  # an attempt
         self.spent = self._seats(keys[used][_crowded(keys[used], worker[used], ATTEMPTS)])
 
-        def deserted_for(gone_s: float, hung_up_s: float) -> Mask:
-            gone = truth.gone.cover(worker, earliest - gone_s, latest)
-            gone |= truth.hung_up.cover(worker, earliest - hung_up_s, latest)
+        def deserted_by(gone_by: Times, hung_up_by: Times) -> Mask:
+            gone = truth.gone.cover(worker, gone_by - STALE_S, latest)
+            gone |= truth.hung_up.cover(worker, hung_up_by - STALE_S, latest)
             return ~np.isin(keys, keys[~gone])
 
-        deserted = deserted_for(STALE_S, STALE_S)
+        deserted = deserted_by(earliest, earliest)
         self.deserted = self._seats(keys[deserted])
-        self.deserted_past_patience = self._seats(keys[deserted_for(STALE_S + patience, STALE_S + grace)])
+        ran_out = truth.audible_since(schedule.earliest - truth.slack_s, patience)[origin]
+        self.deserted_past_patience = self._seats(keys[deserted_by(ran_out, earliest - grace)])
         self._tasks, self._held, self._failing, self._deserted = tasks, held, failing, deserted
 
         # A task sent to a worker that could not read it leaves no row, and any unsteady worker may be one.

@@ -62,6 +62,9 @@ class Truth:
         self.ids = np.zeros(len(plan.workers), np.uint64)
         known = np.frombuffer(b"".join(log.identities for log in logs.fleets), records.IDENTITY)
         self.ids[known["worker"]] = known["id"]
+        self._stalls = sorted(
+            (stall for log in logs.fleets for stall in log.stalls), key=lambda each: -each[1]
+        )
         self.relays_down = [down for log in logs.relays for down in log.down]
         spells = np.frombuffer(b"".join(log.spells for log in logs.fleets), records.SPELL)
         in_session = np.isin(spells["kind"], (records.SESSION, records.RELAYED))
@@ -120,6 +123,15 @@ class Truth:
         unwell["start"] += max(0.0, patience - LAST_FRAME_S - self.slack_s)
         outstayed = excused[back + self.slack_s > graced_until]
         return Spans(self._always, unwell, outstayed, self._drains, self._seen_to_end)
+
+    def audible_since(self, end: Times, seconds: float) -> Times:
+        """The latest times from which the fleet has run for so long. A stall looks like lost packets."""
+        start, counted_from = end - seconds, np.inf
+        for began, ended in self._stalls:
+            until = np.minimum(min(ended, counted_from), end)
+            start = start - np.maximum(until - began, 0) * (until > start)
+            counted_from = min(counted_from, began)
+        return start
 
     def last_away(self, workers: NDArray[np.uint32], before: float) -> Times:
         """When each worker last began to be away."""

@@ -137,6 +137,7 @@ class Host:
         log = records.FleetLog(
             nodes=list(site.nodes), spells=spells.tobytes(), identities=bytes(site.identities),
             lag_ms=dict(lag_ms), frames_sent=sent, frames_received=received, cpu_s=cpu_s,
+            stalls=[(start - self._zero, end - self._zero) for start, end in self._loop.stalls],
         )  # fmt: skip
         save(folder / f"fleet-{index}.msgpack", log)
 
