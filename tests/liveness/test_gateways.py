@@ -108,7 +108,7 @@ def pumped(monkeypatch, step_s, stall_s=0.0):
         now[0] += step_s
         return steps[-1], 100
 
-    async def rest(_):
+    async def rest(*_):
         now[0] += stall_s
         return True
 
@@ -117,7 +117,7 @@ def pumped(monkeypatch, step_s, stall_s=0.0):
 
     gateway = object.__new__(server.Server)
     gateway.core, gateway._step, gateway._siblings = Bench().gateway, step, 1
-    gateway._rest = rest
+    gateway._sleep = rest
     gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, patience=SimpleNamespace(is_starved=True))
     gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
     monkeypatch.setattr(server, "monotonic", lambda: now[0])
