@@ -17,7 +17,7 @@ import tallyhouse as th
 from tallyhouse.client import connection
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import NodeInfo
-from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live
+from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live, NewLeader
 from tallyhouse.wire.transport.link import Handler, dial, listen
 from tests.wire.test_cut_links import DROP_ALL, SO_ATTACH_FILTER
 
@@ -323,3 +323,20 @@ async def test_a_programs_own_pause_does_not_use_up_a_timeout():
         await asyncio.sleep(0.02)
         sleep(2)
         assert (await call).count
+
+
+@in_loop
+async def test_calls_leave_a_silent_front_as_soon_as_another_says_that_it_was_deposed():
+    async with fronts() as (profile, made):
+        with mock.patch.object(connection, "SILENT_S", 30), mock.patch.object(connection, "DEAD_S", 30):
+            async with th.aio.connect(profile) as client:
+                first = made[await settled(client)]
+                first.mode, first.delay = "silent", 60
+                call = asyncio.create_task(answerer(client))
+                other = next(front for front in made.values() if front is not first)
+                async with asyncio.timeout(10):
+                    while not call.done():
+                        await asyncio.sleep(0.1)
+                        for link in other.links:
+                            link.send(NewLeader(1, other.name, first.name))
+                assert await call != first.name

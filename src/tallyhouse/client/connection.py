@@ -20,7 +20,15 @@ from typing import Any, NamedTuple
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES, FRONT_PORT, balancer_of, endpoint, still_listed
-from tallyhouse.wire.api import IDLE_BEAT_S, SILENT_S, ClusterInfo, DescribeCluster, Forward
+from tallyhouse.wire.api import (
+    BUSY_BEAT_S,
+    IDLE_BEAT_S,
+    SILENT_S,
+    ClusterInfo,
+    DescribeCluster,
+    Forward,
+    NewLeader,
+)
 from tallyhouse.wire.calls import Call
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial
 from tallyhouse.wire.transport.proxy import Proxy, proxy_for
@@ -32,6 +40,7 @@ DEAD_S = 5.0  # after this much silence a link is dialled afresh, rather than le
 CUT_S = 0.5  # and after this much if the kernel has resent in vain
 MOST_RESENDS = 2  # so often
 LEARN_S = 1.0
+DEPOSED_SILENT_S = 2 * BUSY_BEAT_S  # the patience with a node that has lost a shard by its silence
 HELD_S = 1.0  # a front that beat for this long after a call came was not too busy for it
 MOST_LENIENCE_S = 0.6  # of extra patience, after fronts that were given up turned out to be only slow
 LENIENCE_FADE = 0.1  # seconds lost each second
@@ -82,6 +91,7 @@ class _Peer:
         self.silent_s = SILENT_S + handshake_s / 2  # a handshake takes two or three round trips
         self.attempts: dict[asyncio.Timeout, _Attempt] = {}
         self.left = 0.0  # when a call last gave up on it
+        self.deposed_at = -math.inf  # when another node said that it had lost a shard
         self.silent_since: float | None = None  # when it was last heard before that, until it is heard again
 
     @property
@@ -92,16 +102,18 @@ class _Peer:
         """The handshake may have waited for a node that was frozen or starting, and so overstate the way."""
         began = monotonic()
         with contextlib.suppress(TallyhouseError):
-            self.info = await self.link.call(DescribeCluster(), ClusterInfo)
+            self.info = await self.link.call(DescribeCluster(follow=True), ClusterInfo)
             self.silent_s = min(self.silent_s, SILENT_S + monotonic() - began)
 
 
-class Connection:
+class Connection(Handler):
     """Keeps links to a few nodes, in random order. A node that fails a call goes to the back.
 
     A call for a shard goes first to its leader's node. That saves a hop, and no other node's loss delays it.
     Behind a load balancer, each link has a name of its own for the one address, and reaches any node.
     """
+
+    notices = NewLeader
 
     def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
         if node is not None and node not in profile.nodes:
@@ -199,6 +211,13 @@ class Connection:
             asyncio.get_running_loop().call_later(COMPANY_S, self._company.set)
         await self._company.wait()
 
+    def notice(self, link: Link, message: NewLeader) -> None:
+        if self._leaders:
+            self._leaders[message.shard] = message.node
+        for peer in self._peers.values():
+            if peer.info and peer.info.node == message.former:
+                peer.deposed_at = monotonic()
+
     def _open_peers(self) -> list[_Peer]:
         peers = sorted(self._peers.values(), key=lambda peer: (peer.suspect, self._order.index(peer.node)))
         return [peer for peer in peers if peer.link.open]
@@ -256,7 +275,7 @@ class Connection:
             where = endpoint(address, FRONT_PORT)
             is_any = self._may_be_balanced and (self._is_balanced or node in self._profile.nodes)
             greeting = Greeting(token=self._profile.token, to="" if is_any else node)
-            link = await dial(where, self._tls, greeting, Handler(), None, self._proxy_for(where))
+            link = await dial(where, self._tls, greeting, self, None, self._proxy_for(where))
         except TallyhouseError as error:
             self._failures[node] = error
         else:
@@ -317,11 +336,13 @@ class Connection:
             now - heard > CUT_S and peer.attempts and peer.link.resends >= MOST_RESENDS
         ):
             peer.link.close()
-        elif now - heard > peer.silent_s + self._lenience_s:
+            return
+        spared_s = SILENT_S - DEPOSED_SILENT_S if peer.link.heard + BUSY_BEAT_S < peer.deposed_at else 0.0
+        if now - heard > peer.silent_s + self._lenience_s - spared_s:
             overdue = [
                 limit
                 for limit, (sent, patience_s) in peer.attempts.items()
-                if now - max(heard, sent) > patience_s and not limit.expired()
+                if now - max(heard, sent) > patience_s - spared_s and not limit.expired()
             ]
             if overdue and now - peer.link.sent > CUT_S / 2:
                 peer.link.beat()  # for the kernel to find out whether the way is cut

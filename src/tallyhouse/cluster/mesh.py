@@ -75,6 +75,7 @@ class Mesh(Handler):
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
         self.on_closed: Callable[[int, Link], None] = lambda group, link: None
+        self.on_succession: Callable[[Link, Link], None] = lambda new, former: None
         self._role, self._index = role, index
         self._dialers: dict[tuple[int, str], asyncio.Task[None]] = {}
         self._aims: dict[tuple[int, str], _Aim] = {}  # of each dialer
@@ -209,6 +210,7 @@ class Mesh(Handler):
             if message.term >= term or self.leader(group) is None:
                 if old is not link:
                     self._abandon(old)
+                    self.on_succession(link, old)
                 self._leaders[group] = message.term, link
                 self._note_rest(group, message.resting)
                 self._elected.set()

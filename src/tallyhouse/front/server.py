@@ -10,7 +10,7 @@ from tallyhouse.cluster.tasks import Beats, next_beat
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.model.view import View
-from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall
+from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall, DescribeCluster, NewLeader
 from tallyhouse.wire.transport.link import Handler, Link
 
 LINKS = 10_000
@@ -29,6 +29,7 @@ class Clients(Handler):
         self._front = front
         self._links: set[Link] = set()
         self._busy: set[Link] = set()
+        self._following: set[Link] = set()
         self._idle = Beats()
         self._unread: dict[Link, tuple[int, float]] = {}  # bytes, and when they last shrank
 
@@ -45,6 +46,7 @@ class Clients(Handler):
 
     def closed(self, link: Link) -> None:
         self._links.discard(link)
+        self._following.discard(link)
 
     def receiving(self, link: Link) -> None:
         self._busy.add(link)
@@ -52,7 +54,15 @@ class Clients(Handler):
 
     def answer(self, link: Link, call: ApiCall) -> Awaitable[Any]:
         self.receiving(link)
+        if isinstance(call, DescribeCluster) and call.follow:
+            self._following.add(link)
         return self._front.answer(link.greeting.token, call)
+
+    def tell_of_leader(self, new: Link, former: Link) -> None:
+        """The former one has not said that it no longer leads, so its node may be frozen or cut off."""
+        notice = NewLeader(new.greeting.group, new.greeting.to, former.greeting.to)
+        for link in self._following:
+            link.send(notice)
 
     def cut_revoked(self, view: View) -> None:
         for link in list(self._links):

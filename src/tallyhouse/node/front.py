@@ -24,7 +24,7 @@ async def main(config: NodeConfig, stop: asyncio.Event) -> None:
         clients.cut_revoked(view)
         web.cut_revoked()
 
-    mesh.on_view = cut_revoked
+    mesh.on_view, mesh.on_succession = cut_revoked, clients.tell_of_leader
     signal.signal(signal.SIGCONT, lambda *_: web.site.stalls.note())  # however brief the stop
     http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)

@@ -34,7 +34,7 @@ BUSY_REPORT_S = 0.1  # the longest between two STATEs, with work in hand,
 IDLE_REPORT_S = 0.2  # with idle workers,
 EMPTY_REPORT_S = wire.LONGEST_PROMISE_S  # and with none
 DRIFT = 0.01  # how much faster than a gateway's this clock may run
-LEAD_S = 0.002, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
+LEAD_S = 0.0005, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
 # TCP acknowledges a gateway's write within 40 ms, in a packet of its own unless ours is going. So at this
 # spacing or more, the relay answers each at the next tick, and otherwise writes a tick less often.
 REPLY_SPACING_S = 0.075

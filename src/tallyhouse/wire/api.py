@@ -182,6 +182,16 @@ class Capacity(Struct, kw_only=True):
 class DescribeCluster(Call, kw_only=True):
     """ClusterInfo, from what this node already knows."""
 
+    follow: bool = False  # from now on, send this link each NewLeader
+
+
+class NewLeader(Struct, array_like=True):
+    """From a front, as soon as it knows."""
+
+    shard: int
+    node: str
+    former: str
+
 
 class ReadView(Call, kw_only=True):
     """View, no older than the call. It needs the catalog's majority."""

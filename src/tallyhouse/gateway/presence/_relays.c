@@ -15,9 +15,11 @@
 #define LONGEST_TRANSIT_S 0.5
 #define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
+#define LEAD_RISE_S 0.0004 /* for a STATE that was sent in time, and missed a read, */
+#define LEAD_FALL_S 0.00002 /* and for any other */
 
 typedef struct {
-    double transit, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
+    double transit, lead, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
     uint64_t held, taken, told_taken;
     uint16_t connection, top;
     uint8_t busy, has_arrived;
@@ -31,7 +33,7 @@ typedef struct {
     size_t connections;
     uint16_t *done, *received;
     uint8_t *leaving, *flags;
-    double *heard, now;
+    double *heard, read_before, now;
     int has_news;
 } Intake;
 
@@ -44,6 +46,8 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
         return "a STATE frame's times are out of range";
     double took = fmin(fmax(intake->now - head.stamp, 0), LONGEST_TRANSIT_S);
     link->transit = took < link->transit ? took : link->transit + (took - link->transit) * TRANSIT_GAIN;
+    int has_missed = head.stamp + link->lead < intake->read_before;
+    link->lead = fmin(fmax(link->lead + (has_missed ? LEAD_RISE_S : -LEAD_FALL_S), 0), link->transit);
     double sent = fmin(head.stamp, intake->now); /* or a little later */
     /* An empty report has no news that could be old, and a thawed relay's first stamps are early. */
     link->promised = (header.count ? sent + link->transit : intake->now) + head.within;
@@ -97,9 +101,9 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
 static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(link_at); BORROWED(links); BORROWED(members);
     BORROWED(done); BORROWED(received); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
-    double now;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*d", &table, &data, &between_frames, &link_at, &links, &members,
-                          &done, &received, &leaving, &flags, &heard, &now))
+    double read_before, now;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*dd", &table, &data, &between_frames, &link_at, &links, &members,
+                          &done, &received, &leaving, &flags, &heard, &read_before, &now))
         return NULL;
     size_t connections = COUNT(link_at, uint16_t);
     REQUIRE(COUNT(done, uint16_t) == connections && received.len == done.len && COUNT(heard, double) == connections);
@@ -110,7 +114,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     OWNED others = PyList_New(0);
     OWNED faults = PyDict_New();
     if (!blobs || !others || !faults) return NULL;
-    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, now};
+    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, read_before, now};
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);
         REQUIRE(is_within(span, connections, data.len));
@@ -332,7 +336,7 @@ static PyObject *flush(PyObject *module, PyObject *args) {
             append(&data, PyByteArray_AS_STRING(outbox), PyByteArray_GET_SIZE(outbox));
             if (PyByteArray_Resize(outbox, 0)) return NULL;
             add_header(&data, sizeof(Pulse), PULSE, spacing_s * 1000);
-            Pulse pulse = {now, tick - link->transit, gather, within + allowance_s, link->taken};
+            Pulse pulse = {now, tick - link->lead, gather, within + allowance_s, link->taken};
             append(&data, &pulse, sizeof pulse);
             link->told_taken = link->taken;
             add_span(&table, link->connection, start, data.size);

@@ -20,6 +20,7 @@ def parse(
     leaving: Column,
     flags: Column,
     heard: Column,
+    read_before: float,
     now: float,
     /,
 ) -> tuple[bytes, list[bytes], list[tuple[int, int, int, bytes]], bytes, dict[int, str], bool]:

@@ -48,6 +48,7 @@ REUSED = "a relay must send LEAVE before it uses a number again"
 LINK = np.dtype(
     [
         ("transit", "f8"),  # the round trip, when nothing holds a frame up
+        ("lead", "f8"),  # the same without the wait to be read: how long before a tick results must leave
         ("promised", "f8"),  # when the next STATE is due
         ("arrived", "f8"),  # when its last bytes did
         ("arrived_late", "f8"),  # and when any last did long after they were promised
@@ -100,6 +101,7 @@ class Relays:
         self.budget = Budget()
         self.strays = _NOBODY  # direct workers that should get only the seats that no other can take
         self._planned = -math.inf
+        self._reads = -math.inf, -math.inf  # when the last two were
         self._numbers, self._roster, self._tickets = numbers, roster, tickets
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
@@ -128,6 +130,7 @@ class Relays:
         self._links[link] = 0
         row = self._links[link]
         row["connection"], row["transit"], row["arrived_late"] = connection, math.inf, -math.inf
+        row["lead"] = math.inf
         row["arrived"] = row["written"] = row["pulse_by"] = now
         row["promised"], row["free_at"] = now + wire.LONGEST_PROMISE_S, -math.inf
 
@@ -201,7 +204,9 @@ class Relays:
         links = self._link_at, self._links, self._members
         in_use = self._links[: self._link_numbers.top]
         late_before = in_use["arrived_late"].copy() if now > self._flushed + STALL_S else None
-        taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, now))
+        if now > self._reads[1]:
+            self._reads = self._reads[1], now
+        taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, *self._reads))
         if late_before is not None:  # a link that is now up to date was only read late
             np.copyto(in_use["arrived_late"], late_before, where=~_is_lagging(in_use, now))
         return taken
