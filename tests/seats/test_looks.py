@@ -70,3 +70,17 @@ def test_a_round_in_doubt_is_looked_at_for_its_results_only_near_its_quorum(monk
         worker.answer()
     bench.run(0.05)
     assert [(seal.status, seal.fresh) for seal in bench.seals] == [("complete", 70)]
+
+
+def test_a_quickly_elected_leader_does_not_wait_for_the_gateways_of_a_frozen_node():
+    bench = Bench()
+    bench.hire("abc")
+    bench.submit()
+    bench.run(0.5)
+    since = bench.now
+    bench.surroundings.silent_s = lambda node: bench.now - since if node == "c" else 0.0
+    bench.nodes["c"].freeze()
+    bench.run(0.06, leaders=False)
+    bench.elect()
+    bench.run(0.06)
+    assert bench.shards[1].leader.sessions.takeover_ends is None

@@ -31,7 +31,10 @@ def install():
 
     def note_entry(self, now):
         began, spent = time.time(), time.thread_time()
+        was_taking_over = self.leader and self.leader.sessions.takeover_ends
         entry = propose(self, now)
+        if was_taking_over and not self.leader.sessions.takeover_ends:
+            meter.note("told")
         if entry and self.clock.read(now) < self.leader.sessions._led_at + FIRST_S:
             meter.note("made", began, time.thread_time() - spent, len(entry))
         return entry
@@ -65,7 +68,8 @@ def describe(accounts, most):
                 f"{node}:{what} {(at - last) * 1000:.0f}"
                 for at, what, node in events("raft", shard, last, first)
             ]
-            yield f"{last:.1f} {old}{shard} to {new} in {(first - last) * 1000:.0f}: " + " ".join(steps[:20])
+            steps[20:] = [f"told {(at - last) * 1000:.0f}" for at, _ in events("told", shard, last)[:1]]
+            yield f"{last:.1f} {old}{shard} to {new} in {(first - last) * 1000:.0f}: " + " ".join(steps)
             parts = []
             for number, (at, began, cpu_s, size, _) in enumerate(
                 events("made", shard, last, first + FIRST_S)

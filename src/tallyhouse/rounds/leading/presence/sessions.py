@@ -304,7 +304,7 @@ class Sessions:
         if self.outlook.greeted > -math.inf:
             self.hearing.stop(self.outlook.greeted, min(greeted, outage_ends - LONGEST_GRACE_S))
         if self._succession.settle(self, horizon, clock):
-            self._rounds.touch(self._rounds.awake)
+            self._rounds.touch_all()
         self._review_missing(greeted, clock)
         self.outlook = Outlook(
             horizon=min(horizon, read_until),
@@ -404,13 +404,13 @@ class Sessions:
             self.takeover_ends = ends if clock < ends else clock + TAKEOVER_STEP_S
         else:
             self.takeover_ends = None
-            self._rounds.touch(self._rounds.awake)
+            self._rounds.touch_all()
 
     def _is_on_a_silent_node(self, session: Session, clock: float) -> bool:
-        """Silent since well before the election, while most gateways have answered this leader."""
+        """Silent since a beat before the election, while most gateways have answered this leader."""
         if 2 * sum(each.has_told_all for each in self) <= len(self):
             return False
-        return self._surroundings.silent_s(session.name[1]) > clock - self._led_at + TAKEOVER_S
+        return self._surroundings.silent_s(session.name[1]) > clock - self._led_at + LEAD_BEAT_S
 
     def _is_gone(self, session: Session, clock: float, patience: float) -> bool:
         """Whether it has gone with its whole node. Any other silent gateway may be busy, or cut off."""
