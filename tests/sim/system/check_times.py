@@ -246,7 +246,9 @@ def _has_a_relay_behind(seen, at):
         stalls = [
             (t.start - head_start_s, t.undone_at) for t in troubles if t.harm == "loss" and t.start <= at
         ]
-        if ran_late and _is_behind(stalls, at):
+        # One that stalls again before it has caught up has not had its time for that.
+        unfinished = [(start - BEHIND_S, end) for start, end in stalls if _is_behind(stalls, start)]
+        if ran_late and _is_behind(stalls + unfinished, at):
             return True
     return False
 

@@ -130,8 +130,12 @@ class Offers:
 
     def lacks_floor_until_workers_return(self, open_round: Seating, labels: Labels, unmet: Bitmap) -> bool:
         """Whether it is short, and `unmet`, its second tries with no worker, may yet find some."""
-        is_short = labels.fresh.bit_count() < open_round.round.spec.floor_count
-        return bool(is_short and unmet and self._unseated(open_round).absentees)
+        spec = open_round.round.spec
+        if not unmet or labels.fresh.bit_count() >= spec.floor_count:
+            return False
+        return bool(
+            self._unseated(open_round).absentees or self.sessions.missing(open_round.need, spec.patience_s)
+        )
 
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
