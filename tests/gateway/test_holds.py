@@ -9,10 +9,12 @@ import pytest
 from tallyhouse.gateway.outbox import GIVEN
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.leases import CONNECTION_BITS, connections_of
-from tallyhouse.gateway.seating import _holds
+from tallyhouse.gateway.seating import _dealing, _holds
 from tallyhouse.gateway.seating.assignment import Holds
 from tallyhouse.gateway.table import Table
 from tallyhouse.wire import bitmaps
+from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.worker import HELD
 
 
 def random_table(random, size):
@@ -140,17 +142,19 @@ def test_holds_are_joined_grouped_found_and_ended(case):
 
 def test_the_next_workers_in_the_ring_are_given_the_first_seats(case):
     of, ring, first = case.of, case.random.permutation(case.size).astype("u2"), case.count % (case.size + 1)
-    turns, count = _holds.find_turns(ring, first, of.live, of.ready)
+    turns, count = _dealing.find_turns(ring, first, of.live, of.ready)
     turns, order = np.frombuffer(turns, "i8", count), np.roll(ring, -first)
     assert turns.tolist() == order[(of.live & of.ready)[order]].tolist()
     busy = (of.given.astype("u2") - of.done).view("i2")[turns]
     free, given = of.capacity[turns].astype(int) - busy, of.given[turns] + 2
     busy_until, available = np.maximum(of.busy_until[turns] * (busy != 0), 2.5), np.ones(case.size, bool)
-    assert _holds.fewest_slots(case.table, turns) == free.min(initial=2**31 - 1)
-    _holds.count_tasks(case.table, turns, 2, 2.5, available)
+    assert _dealing.fewest_slots(case.table, turns) == free.min(initial=2**31 - 1)
+    _dealing.count_tasks(case.table, turns, 2, 2.5, available)
     assert (of.busy_until[turns] == busy_until).all() and (available[turns] == (free > 2)).all()
     seats, attempts = np.arange(5, 900, 7), np.arange(count) % 3
-    rows, zones, tasks = _holds.make(case.table, turns, bitmaps.pack(bitmaps.of_numbers(seats)), attempts, 4)
+    rows, zones, tasks = _dealing.make(
+        case.table, turns, bitmaps.pack(bitmaps.of_numbers(seats)), attempts, 4
+    )
     assert (
         rows == Holds(of.worker[turns].view("i8"), of.lease[turns], seats[:count], attempts, given).packed()
     )
@@ -160,13 +164,52 @@ def test_the_next_workers_in_the_ring_are_given_the_first_seats(case):
     ]
 
 
+def test_no_worker_is_picked_for_a_second_seat(case):
+    turns, rows, workers = case.random.permutation(case.size), case.holds.packed(), case.holds.workers
+    case.of.worker[:] = np.arange(case.size) + 15
+    places = np.flatnonzero((case.of.live & ~np.isin(case.of.worker, workers))[turns])
+    for wanted in 0, 3, 100:
+        assert _dealing.pick(case.table, rows, turns, case.of.live, wanted) == places[:wanted].tobytes()
+    assert (
+        _dealing.find_strangers(rows, np.tile(np.arange(50), 2))
+        == np.setdiff1d(np.arange(50), workers).tobytes()
+    )
+
+
+def test_brought_seats_become_one_hold_each_in_their_rounds(case):
+    of, random, rows = case.of, case.random, np.zeros(200, RESULT)
+    of.lease[:] = 1 << CONNECTION_BITS | np.arange(case.size)
+    for name, top in ("key", 4), ("seat", 9), ("connection", case.size), ("word", 12_000):
+        rows[name] = random.integers(0, top, len(rows))
+    rows["worker"], rows["kind"] = np.arange(len(rows)), random.choice([1, HELD], len(rows))
+    is_wanted, busy_until, expected = random.random(len(rows)) < 0.8, of.busy_until.copy(), defaultdict(dict)
+    for key, worker, word, seat, kind, at in rows[is_wanted].tolist():
+        due = 1 + min(word / 1000, 10) * (kind == HELD)
+        busy_until[at] = max(busy_until[at], due)
+        expected[key][at, seat] = worker, of.lease[at], seat, 7, of.given[at], of.zone[at], due * (due > 1)
+    rounds = _dealing.sort_brought(_dealing.note_brought(case.table, rows, is_wanted, of.given, 1.0, 10.0), 7)
+    assert (of.busy_until == busy_until).all() and [key for key, *_ in rounds] == list(expected)
+    known = set(zip(case.leases, case.holds.seats, strict=True))
+    for key, *found in rounds:
+        *columns, zones, dues = map(
+            np.array, zip(*(row for _, row in sorted(expected[key].items())), strict=True)
+        )
+        holds = Holds(*columns)
+        assert found == [dues.max(), holds.packed(), zones.tobytes()]
+        is_new = np.array([name not in known for name in zip(holds.leases, holds.seats, strict=True)])
+        assert _dealing.find_new(*found[1:], case.holds.packed()) == (
+            holds.take(is_new).packed(),
+            zones[is_new].tobytes(),
+        )
+
+
 def test_what_is_not_a_table_or_is_past_a_column_is_refused():
     table, far = Table(2), np.array([70])
     with pytest.raises(ValueError, match="not a table"):
-        _holds.fewest_slots(bytearray(8), far)
+        _dealing.fewest_slots(bytearray(8), far)
     with pytest.raises(ValueError, match="too many rows"):
         _scans.has_direct(table, 1 << 17)
     with pytest.raises(ValueError, match="needs"):
-        _holds.count_tasks(table, far, 1, 0.0, np.ones(2, bool))
+        _dealing.count_tasks(table, far, 1, 0.0, np.ones(2, bool))
     with pytest.raises(ValueError, match="needs"):
-        _holds.make(table, far, b"", b"", 0)
+        _dealing.make(table, far, b"", b"", 0)

@@ -85,11 +85,11 @@ static uint64_t group_of(const Row *row) {
 /* Leaves each ticket only its tag for a MAC, and a forged one neither tag nor shard. Returns -1 with an exception. */
 static int check_tickets(Sent *sent, size_t count, PyObject *encrypt, const Block *seeds) {
     BUFFER(blocks); BUFFER(doubted);
-    reserve(&blocks, count * sizeof(Block));
+    Block *untagged = (Block *)reserve(&blocks, count * sizeof(Block));
+    blocks.size = count * sizeof(Block);
     for (size_t at = 0; at < count; at++) {
-        Ticket untagged = sent[at].row.ticket;
-        untagged.mac = 0;
-        add_block(&blocks, untagged, seeds[sent[at].sender]);
+        untagged[at] = block_of(sent[at].row.ticket, seeds[sent[at].sender]);
+        untagged[at].high ^= sent[at].row.ticket.mac & TAG_BITS;
     }
     OWNED sealed = encrypted(encrypt, &blocks);
     if (!sealed) return -1;
@@ -121,24 +121,23 @@ static PyObject *route(PyObject *module, PyObject *args) {
         return NULL;
     size_t connections = COUNT(workers, uint64_t), count = COUNT(given, Sent);
     REQUIRE(COUNT(seeds, Block) == connections && COUNT(unanswered, int32_t) == connections);
-    BUFFER(copy);
+    BUFFER(copy); BUFFER(results);
+    const uint64_t *ids = workers.buf;
     append(&copy, given.buf, given.len);
     Sent *sent = (Sent *)copy.data;
     for (size_t at = 0; at < count; at++) REQUIRE(sent[at].sender < connections);
     OWNED groups = check_tickets(sent, count, encrypt, seeds.buf) ? NULL : PyList_New(0);
     if (!groups) return NULL;
-    size_t left = 0;
-    for (size_t at = 0; at < count; at++)
-        if (AT(workers, uint64_t, sent[at].sender)) sent[left++] = sent[at];
-    while ((count = left)) { /* each pass takes the first row's group */
+    for (size_t left = count; (count = left);) { /* each pass takes the first row's group */
         uint64_t group = group_of(&sent[0].row);
-        BUFFER(results);
         OWNED blobs = PyList_New(0);
         if (!blobs) return NULL;
+        Result *first = (Result *)reserve(&results, count * sizeof(Result)), *to = first;
         left = 0;
         for (size_t at = 0; at < count; at++) {
             Row row = sent[at].row;
             uint32_t connection = sent[at].sender;
+            if (!ids[connection]) continue;
             if (group_of(&row) != group) {
                 sent[left++] = sent[at];
                 continue;
@@ -151,10 +150,10 @@ static PyObject *route(PyObject *module, PyObject *args) {
             AT(unanswered, int32_t, connection) += row.kind < KIND_HELD;
             Ticket ticket = row.ticket;
             uint64_t origin = (uint64_t)ticket.job << 32 | ticket.origin;
-            Result result = {origin, AT(workers, uint64_t, connection), row.word, ticket.seat, row.kind, connection};
-            append(&results, &result, sizeof result);
+            *to++ = (Result){origin, ids[connection], row.word, ticket.seat, row.kind, connection};
         }
-        OWNED item = Py_BuildValue("IIy#O", (unsigned)(group >> 16), (unsigned)(group & 0xFFFF), BYTES(results), blobs);
+        if (to == first) continue;
+        OWNED item = Py_BuildValue("IIy#O", (unsigned)(group >> 16), (unsigned)(group & 0xFFFF), first, (to - first) * sizeof *to, blobs);
         if (!item || PyList_Append(groups, item)) return NULL;
     }
     return Py_NewRef(groups);

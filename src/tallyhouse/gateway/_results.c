@@ -117,10 +117,11 @@ static PyObject *introduce(PyObject *module, PyObject *args) {
     Table *table;
     BORROWED(rows); BORROWED(told);
     double since, now;
-    if (!PyArg_ParseTuple(args, "O&y*w*dd", to_table, &table, &rows, &told, &since, &now)) return NULL;
+    PyObject *known;
+    if (!PyArg_ParseTuple(args, "O&y*O!w*dd", to_table, &table, &rows, &PyDict_Type, &known, &told, &since, &now)) return NULL;
     size_t count = COUNT(rows, Result), connections = COUNT(told, double);
-    OWNED zones = PyBytes_FromStringAndSize(NULL, count); OWNED untold = PyList_New(0);
-    if (!zones || !untold) return NULL;
+    OWNED zones = PyBytes_FromStringAndSize(NULL, count); OWNED names = PyDict_New(); OWNED field = PyUnicode_InternFromString("name");
+    if (!zones || !names || !field) return NULL;
     const Result *row = rows.buf;
     double *told_at = told.buf;
     for (size_t at = 0; at < count; at++, row++) {
@@ -128,9 +129,12 @@ static PyObject *introduce(PyObject *module, PyObject *args) {
         PyBytes_AS_STRING(zones)[at] = table->zone[row->connection];
         if (told_at[row->connection] >= since) continue;
         told_at[row->connection] = now;
-        if (add_to_list(untold, PyLong_FromLong(row->connection))) return NULL;
+        OWNED connection = PyLong_FromLong(row->connection); OWNED worker = PyLong_FromUnsignedLongLong(row->worker);
+        OWNED hello = connection && worker ? PyObject_GetItem(known, connection) : NULL;
+        OWNED name = hello ? PyObject_GetAttr(hello, field) : NULL;
+        if (!name || PyDict_SetItem(names, worker, name)) return NULL;
     }
-    return PyTuple_Pack(2, zones, untold);
+    return PyTuple_Pack(2, zones, names);
 }
 
 static PyObject *sort_outcomes(PyObject *module, PyObject *args) {

@@ -4,6 +4,7 @@ from collections.abc import Set
 
 from tallyhouse.gateway.table import Table
 from tallyhouse.wire.columns import Column
+from tallyhouse.wire.worker import Hello
 
 def split(
     rows: Column, blobs: list[bytes], places: Column | bytes, parts: int, /
@@ -24,9 +25,9 @@ def find_absent(table: Table, rows: Column, /) -> bytes:
     """A mask of those whose workers have gone, or nothing if there are none."""
 
 def introduce(
-    table: Table, rows: Column, told: Column, since: float, now: float, /
-) -> tuple[bytes, list[int]]:
-    """Each row's zone, and the connections that were last `told` of before `since`, which they now are."""
+    table: Table, rows: Column, hellos: dict[int, Hello], told: Column, since: float, now: float, /
+) -> tuple[bytes, dict[int, str]]:
+    """Each row's zone, and the names of the workers last `told` of before `since`, which they now are."""
 
 def sort_outcomes(
     rows: Column, blobs: list[bytes], outcomes: Column, /

@@ -12,6 +12,8 @@ from tallyhouse.errors import Unauthorized
 from tallyhouse.model.seal import SERIAL_BITS
 from tallyhouse.wire.columns import Column
 
+IDENTITY_BYTES = 24  # a worker's id, and its signature
+
 
 class Tickets:
     """A ticket's MAC is an AES CBC-MAC over two blocks: its worker, then its seat.
@@ -34,10 +36,11 @@ class Tickets:
         self._next += 1
         return self._sign((self._next - 1).to_bytes(8))
 
-    def worker_of(self, identity: bytes) -> int:
-        if not hmac.compare_digest(identity, self._sign(identity[:8])):
+    def workers_of(self, identities: list[bytes]) -> list[int]:
+        ids = [identity[:8] for identity in identities]
+        if not all(map(hmac.compare_digest, identities, map(self._sign, ids))):
             raise Unauthorized("this worker's identity was not given by this cluster")
-        return int.from_bytes(identity[:8])
+        return list(map(int.from_bytes, ids))
 
     def seed(self, connections: Column, workers: Column) -> None:
         blocks = np.zeros((len(workers), 2), ">u8")
@@ -47,4 +50,4 @@ class Tickets:
     def _sign(self, worker: bytes) -> bytes:
         signer = self._signer.copy()
         signer.update(worker)
-        return worker + signer.finalize()[:16]
+        return worker + signer.finalize()[: IDENTITY_BYTES - 8]

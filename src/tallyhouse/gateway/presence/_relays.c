@@ -10,6 +10,7 @@
 
 #define LINK_WORKERS 4096
 #define FRAME_BYTES (4 << 20)
+#define USUAL_READ_BYTES (256 << 10)
 #define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
 #define FIELDS_BEFORE_START 4 /* of an Offer, each of them nil, a string or bytes */
 #define LONGEST_TRANSIT_S 0.5
@@ -54,17 +55,17 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     link->busy = head.busy != 0;
     link->has_arrived |= header.count != 0;
     const WorkerState *states = (const WorkerState *)(payload + sizeof head);
+    Intake to = *intake; /* a copy, which the compiler knows that no store can change */
     for (size_t number = 0; number < header.count; number++) {
         size_t connection = members->connections[number];
         WorkerState state = states[number];
-        if (!connection || connection >= intake->connections || !(state.flags & WELCOMED)) continue;
-        intake->done[connection] = state.done;
-        intake->received[connection] = state.received;
-        intake->leaving[connection] |= (state.flags & DRAINING) != 0;
-        intake->has_news |= intake->flags[connection] != state.flags;
-        intake->flags[connection] = state.flags;
+        if (!connection || connection >= to.connections || !(state.flags & WELCOMED)) continue;
+        to.done[connection] = state.done;
+        to.received[connection] = state.received;
+        if (state.flags & DRAINING) to.leaving[connection] = 1;
+        if (to.flags[connection] != state.flags) to.flags[connection] = state.flags, intake->has_news = 1;
         double heard = sent - (double)state.silence / SILENCE_UNITS_PER_S; /* at the latest, if that is the most */
-        intake->heard[connection] = state.silence < UINT8_MAX ? heard : fmin(heard, intake->heard[connection]);
+        to.heard[connection] = state.silence < UINT8_MAX ? heard : fmin(heard, to.heard[connection]);
     }
     return NULL;
 }
@@ -82,19 +83,21 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
     }
     if (left) return "a ROWS frame is longer than its blobs";
     const char *blob = (const char *)(rows + header.count);
+    Sent *to = (Sent *)reserve(intake->sent, header.count * sizeof *to);
     for (size_t at = 0; at < header.count; at++) {
         Sent one = {rows[at].row, members->connections[rows[at].sender]};
-        size_t size = has_blob(one.row.kind) ? one.row.word : 0;
-        blob += size;
-        link->taken += size > BULKY_BYTES && one.row.kind < KIND_RETRYING ? size : 0;
-        if (!one.sender) continue;
         if (has_blob(one.row.kind)) {
+            size_t size = one.row.word;
+            blob += size;
+            link->taken += size > BULKY_BYTES && one.row.kind < KIND_RETRYING ? size : 0;
+            if (!one.sender) continue;
             OWNED copy = PyBytes_FromStringAndSize(blob - size, size);
             one.row.word = PyList_GET_SIZE(intake->blobs);
             if (!copy || PyList_Append(intake->blobs, copy)) Py_FatalError("out of memory");
         }
-        append(intake->sent, &one, sizeof one);
+        if (one.sender) *to++ = one;
     }
+    intake->sent->size = (char *)to - intake->sent->data;
     return NULL;
 }
 
@@ -114,6 +117,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     OWNED others = PyList_New(0);
     OWNED faults = PyDict_New();
     if (!blobs || !others || !faults) return NULL;
+    reserve(&sent, Py_MIN(data.len, USUAL_READ_BYTES) / 2); /* which it doubles */
     Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, read_before, now};
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);

@@ -1,7 +1,7 @@
 """Takes a gateway's census: which workers the live count should include, and how old the news of each is."""
 
 from collections import defaultdict
-from itertools import takewhile
+from itertools import groupby, takewhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,10 +33,10 @@ class _Kinds:
     def call(self, roster: Roster, joined: bytes, left: bytes, now: float) -> list[KindChange]:
         """Those are the ids of the workers that are newly listed, and no longer."""
         self._unlisted |= dict.fromkeys(memoryview(left).cast("Q"), now)
-        came: dict[int, Kind] = {}
-        for worker in memoryview(joined).cast("Q"):
-            self._unlisted.pop(worker, None)
-            came[worker] = roster.kinds[roster.connection_of[worker]]
+        workers = memoryview(joined).cast("Q").tolist()
+        for worker in self._unlisted.keys() & workers:
+            del self._unlisted[worker]
+        came = {worker: roster.kinds[roster.connection_of[worker]] for worker in workers}
         gone = list(takewhile(lambda worker: self._unlisted[worker] < now - GONE_S, self._unlisted))
         for worker in gone:
             del self._unlisted[worker]
@@ -95,8 +95,8 @@ class CensusTaker:
 def _by_kind(joined: dict[int, Kind], left: dict[int, Kind]) -> list[KindChange]:
     changes: dict[Kind, tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
     for side, workers in enumerate((joined, left)):
-        for worker, kind in workers.items():
-            changes[kind][side].append(worker)
+        for kind, alike in groupby(workers, workers.__getitem__):
+            changes[kind][side].extend(alike)
     return [
         KindChange(
             handlers, tags, np.array(came, WORKER_ID).tobytes(), np.array(went, WORKER_ID).tobytes(), team

@@ -17,7 +17,7 @@ from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import check_protocol, decode, frame
@@ -72,6 +72,7 @@ class Connections:
         self._identities: dict[int, bytes] = {}
         self._moved_links: dict[int, float] = {}  # when each was told to move
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
+        self._welcomes = self._welcome_parts(False), self._welcome_parts(True)
 
     def connect(self, connection: int, now: float) -> None:
         self.streams.open(connection)
@@ -112,9 +113,8 @@ class Connections:
         if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
             self._roster.moving[old] = True
             self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
-        self.counters.update(
-            ["reconnected" if hello.identity else "joined" for _, hello in arrivals.values()]
-        )
+        joined = [hello.identity for _, hello in arrivals.values()].count(b"")
+        self.counters += Counter(reconnected=len(arrivals) - joined, joined=joined)
         self._roster.join(arrivals, now)
         self._leases.grant(connections)
         self._tickets.seed(connections, self._roster.worker[connections])
@@ -164,6 +164,7 @@ class Connections:
             self._nodes, self._unwelcomed = nodes, list(self._identities)
             for connection in self._relays.hellos:
                 self._welcome_link(connection)
+        self._welcomes = self._welcome_parts(False), self._welcome_parts(True)
         hellos: dict[int, Hello | LinkHello] = {**self._roster.hellos, **self._relays.hellos}
         refusals = {}
         for token in {hello.token for hello in hellos.values()}:
@@ -257,7 +258,7 @@ class Connections:
             if self.shut:
                 raise Unavailable(self.shut)
             identities = [hello.identity or self._tickets.new_identity() for hello in hellos]
-            workers = list(map(self._tickets.worker_of, identities))
+            workers = self._tickets.workers_of(identities)
         except TallyhouseError as error:
             if len(payloads) <= 1:
                 self.reject_all(payloads, error)
@@ -310,11 +311,19 @@ class Connections:
         self._relays.tell(connection, frame(WELCOME, encode(welcome)))
 
     def _welcome(self, connections: list[int], now: float) -> None:
+        """Welcomes differ only in their identities, each of which starts with its worker's id."""
+        hellos, identities = self._roster.hellos, self._identities
         frames = {}
-        welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
-        welcome.echoes = True
-        for connection, worker in zip(connections, self._roster.worker[connections].tolist(), strict=True):
-            welcome.identity, welcome.worker = self._identities[connection], worker
-            welcome.notes = self._roster.hellos[connection].notes
-            frames[connection] = frame(WELCOME, encode(welcome))
+        for connection in connections:
+            (head, middle, tail), identity = self._welcomes[hellos[connection].notes], identities[connection]
+            frames[connection] = b"".join((head, identity, middle, identity[:8], tail))
         self._outbox.send(frames, now)
+
+    def _welcome_parts(self, notes: bool) -> tuple[bytes, bytes, bytes]:
+        """Of its frame: before the identity, between that and the id, and after."""
+        blank = b"\xff" * IDENTITY_BYTES
+        welcome = Welcome(identity=blank, worker=2**64 - 1, node=self._node, nodes=self._nodes)
+        welcome.former, welcome.notes, welcome.echoes = self._former, notes, True
+        head, rest = frame(WELCOME, encode(welcome)).split(blank, 1)
+        middle, tail = rest.split(blank[:8], 1)
+        return head, middle, tail

@@ -1,9 +1,10 @@
 """Reads and checks workers' hellos, a crowd at a time. What they have in common is checked once."""
 
 from collections.abc import Callable, Sequence
-from itertools import groupby
+from itertools import filterfalse, groupby
 from operator import attrgetter
 
+from msgspec import DecodeError
 from msgspec.msgpack import Decoder
 
 from tallyhouse import limits
@@ -21,20 +22,28 @@ _counts_and_zone = attrgetter("slots", "busy", "held", "zone")
 
 def read_hellos(payloads: Sequence[bytes], authorize: Callable[[str], object]) -> list[Hello]:
     """Raises if any of them is refused. Workers of one kind are left sharing its objects."""
-    hellos = list(map(_decode, payloads))
+    try:
+        hellos = list(map(_hello.decode, payloads))
+    except (DecodeError, ValueError, RecursionError):
+        hellos = []
+    if {hello.protocol for hello in hellos} != {PROTOCOL}:
+        hellos = list(map(_decode, payloads))
     for kind, alike in groupby(hellos, kind_of):
         handlers, tags, token = kind
         authorize(token)
         _check_kind(handlers, tags)
         for hello in alike:
             hello.handlers, hello.tags, hello.token = kind
-            check_name("the worker's name", hello.name)
+    names = sorted([hello.name for hello in hellos], key=len)
+    for name in *names[:1], *names[-1:], *filterfalse(str.isprintable, names):
+        check_name("the worker's name", name)
     for facts in set(map(_counts_and_zone, hellos)):
         _check_counts_and_zone(*facts)
     return hellos
 
 
 def _decode(payload: bytes) -> Hello:
+    """Says why, if it is refused."""
     try:
         hello = decode(_hello, payload)
     except ProtocolError:

@@ -11,7 +11,7 @@ import numpy as np
 from tallyhouse.config.tokens import team_of
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.hellos import kind_of
-from tallyhouse.gateway.seating import _holds
+from tallyhouse.gateway.seating import _dealing
 from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.gateway.seating.claims import Claims
 from tallyhouse.gateway.table import Table
@@ -193,7 +193,7 @@ class Roster:
             order = places.argsort(kind="stable")
             self._ring, self._ring_places = ring.take(order), places.take(order)
         first = self._ring_places.searchsorted(self._cursors.get(need, 0.0), "right")
-        turns, count = _holds.find_turns(self._ring, int(first), available, self.matches(need))
+        turns, count = _dealing.find_turns(self._ring, int(first), available, self.matches(need))
         return np.frombuffer(turns, "i8", count)
 
     def pass_turn(self, need: Need, last: int) -> None:

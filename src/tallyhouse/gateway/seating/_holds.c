@@ -1,30 +1,26 @@
-/* The passes that make a round's holds, and read them. _holds.pyi describes the functions. */
+/* The passes over a round's holds. _holds.pyi describes the functions. */
 
-#include "../table.h"
+#include "holds.h"
 
-#include <math.h>
-
-#define MOST_SEATS (1 << 16)
 #define MOST_GROUPS 256
-#define HOLD_COLUMNS 5
 
-/* assignment.py's Holds, which lie one after another in a bytearray. */
-typedef struct { size_t count; int64_t *workers, *leases, *seats, *attempts, *tasks; } Holds;
+/* A set of seats, which mostly come in order. Only its first `used` words have been written, and `bits` belong in one more. */
+typedef struct { uint64_t *words, bits; size_t place, used; } Seats;
 
-static int to_holds(PyObject *object, Holds *holds) {
-    if (!PyByteArray_Check(object)) return PyErr_SetString(PyExc_TypeError, "holds must be a bytearray"), 0;
-    size_t count = PyByteArray_GET_SIZE(object) / (HOLD_COLUMNS * sizeof(int64_t));
-    int64_t *at = (int64_t *)PyByteArray_AS_STRING(object);
-    *holds = (Holds){count, at, at + count, at + 2 * count, at + 3 * count, at + 4 * count};
-    return 1;
+static inline void put_away(Seats *set) {
+    while (set->bits && set->used <= set->place) set->words[set->used++] = 0;
+    if (set->bits) set->words[set->place] |= set->bits;
+    set->bits = 0;
 }
 
-/* A set of seats. Only its first `used` bytes have been written. */
-typedef struct { Py_ssize_t used; uint8_t bytes[MOST_SEATS / 8]; } Seats;
+static inline void add_seat(Seats *set, uint16_t seat) {
+    if (seat / 64 != set->place) put_away(set), set->place = seat / 64;
+    set->bits |= 1ull << seat % 64;
+}
 
-static void add_seat(Seats *set, uint16_t seat) {
-    while (set->used <= seat / 8) set->bytes[set->used++] = 0;
-    set->bytes[seat / 8] |= 1 << seat % 8;
+static PyObject *packed(Seats set) {
+    put_away(&set);
+    return PyBytes_FromStringAndSize((char *)set.words, set.used ? 8 * set.used - __builtin_clzll(set.words[set.used - 1]) / 8 : 0);
 }
 
 static bool has_seat(const Py_buffer *set, size_t seat) {
@@ -60,8 +56,8 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
     Holds holds;
     BORROWED(arrived);
     if (!PyArg_ParseTuple(args, "O&O&y*", to_table, &table, to_holds, &holds, &arrived)) return NULL;
-    Seats running;
-    running.used = 0;
+    uint64_t words[2][MOST_SEATS / 64];
+    Seats running = {words[0]}, first_reached = {words[1]};
     bool has_unleased = false;
     OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New(); OWNED missed_sets = PyDict_New();
     if (!reached_sets || !unheard_sets || !missed_sets) return NULL;
@@ -78,14 +74,20 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
             continue;
         }
         uint16_t on_their_way = table->given[at] - table->received[at];
-        if (!has_arrived && holds.tasks[row] <= table->given[at] - on_their_way && file_seat(&reached, holds.attempts[row], seat))
-            return NULL;
+        if (!has_arrived && holds.tasks[row] <= table->given[at] - on_their_way) {
+            if (!holds.attempts[row]) add_seat(&first_reached, seat);
+            else if (file_seat(&reached, holds.attempts[row], seat)) return NULL;
+        }
         if (table->is_behind[at]) {
             if (isfinite(table->missed_since[at]) && file_seat(&missed, table->missed_since[at], seat)) return NULL;
         } else if (!is_live && file_seat(&unheard, holds.attempts[row], seat))
             return NULL;
     }
-    return Py_BuildValue("y#OOON", running.bytes, running.used, reached_sets, unheard_sets, missed_sets, PyBool_FromLong(has_unleased));
+    if (first_reached.bits) {
+        OWNED attempt = PyLong_FromLong(0); OWNED seats = packed(first_reached);
+        if (!seats || PyDict_SetItem(reached_sets, attempt, seats)) return NULL;
+    }
+    return Py_BuildValue("NOOON", packed(running), reached_sets, unheard_sets, missed_sets, PyBool_FromLong(has_unleased));
 }
 
 /* Files the seat of a hold whose lease has closed. Returns whether its worker had it, or -1 with an exception. */
@@ -98,15 +100,6 @@ static int close_hold(Holds *holds, size_t row, PyObject *closings, PyObject *fo
     holds->leases[row] = 0;
     PyObject *key = Py_BuildValue("LNO", (long long)holds->attempts[row], PyBool_FromLong(had_seat), how);
     return find_set(closed, key) || add_to_last(closed, holds->seats[row]) ? -1 : had_seat;
-}
-
-static PyObject *kept_rows(Holds holds, const uint8_t *is_kept, size_t count) {
-    PyObject *kept = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * count * sizeof(int64_t));
-    int64_t *to = kept ? (int64_t *)PyByteArray_AS_STRING(kept) : NULL, *from = holds.workers;
-    for (size_t column = 0; kept && column < HOLD_COLUMNS; column++)
-        for (size_t row = 0; row < holds.count; row++, from++)
-            if (is_kept[row]) *to++ = *from;
-    return kept;
 }
 
 static PyObject *close_holds(PyObject *module, PyObject *args) {
@@ -286,75 +279,6 @@ static PyObject *outlast(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *find_turns(PyObject *module, PyObject *args) {
-    BORROWED(ring); BORROWED(available); BORROWED(matches);
-    Py_ssize_t first;
-    if (!PyArg_ParseTuple(args, "y*ny*y*", &ring, &first, &available, &matches)) return NULL;
-    size_t size = COUNT(ring, uint16_t), count = 0;
-    REQUIRE((size_t)first <= size && (size_t)available.len == size && matches.len == available.len);
-    OWNED turns = PyByteArray_FromStringAndSize(NULL, size * sizeof(int64_t));
-    if (!turns) return NULL;
-    int64_t *to = (int64_t *)PyByteArray_AS_STRING(turns);
-    for (size_t place = first; place < first + size; place++) {
-        uint16_t at = AT(ring, uint16_t, place < size ? place : place - size);
-        REQUIRE(at < size);
-        to[count] = at;
-        count += (AT(available, uint8_t, at) & AT(matches, uint8_t, at)) != 0;
-    }
-    return Py_BuildValue("On", turns, (Py_ssize_t)count);
-}
-
-static PyObject *fewest_slots(PyObject *module, PyObject *args) {
-    Table *table;
-    BORROWED(connections);
-    if (!PyArg_ParseTuple(args, "O&y*", to_table, &table, &connections)) return NULL;
-    int fewest = INT_MAX;
-    for (size_t place = 0; place < COUNT(connections, int64_t); place++)
-        fewest = Py_MIN(fewest, free_slots(table, connection_of(AT(connections, int64_t, place))));
-    return PyLong_FromLong(fewest);
-}
-
-static PyObject *count_tasks(PyObject *module, PyObject *args) {
-    Table *table;
-    BORROWED(connections); BORROWED(available);
-    int tasks;
-    double due;
-    if (!PyArg_ParseTuple(args, "O&y*idw*", to_table, &table, &connections, &tasks, &due, &available)) return NULL;
-    for (size_t place = 0; place < COUNT(connections, int64_t); place++) {
-        uint16_t at = AT(connections, int64_t, place);
-        REQUIRE(at < available.len);
-        if (!busy_slots(table, at)) table->busy_until[at] = table->straggling_until[at] = 0;
-        table->given[at] += tasks, table->held_for[at] = 0;
-        table->busy_until[at] = Py_MAX(table->busy_until[at], due);
-        AT(available, uint8_t, at) = free_slots(table, at) > 0;
-    }
-    Py_RETURN_NONE;
-}
-
-static PyObject *make(PyObject *module, PyObject *args) {
-    Table *table;
-    BORROWED(connections); BORROWED(seats); BORROWED(attempts);
-    uint16_t offer;
-    if (!PyArg_ParseTuple(args, "O&y*y*y*H", to_table, &table, &connections, &seats, &attempts, &offer)) return NULL;
-    size_t count = COUNT(connections, int64_t), row = 0;
-    REQUIRE(seats.len <= MOST_SEATS / 8 && (!attempts.len || attempts.len == connections.len));
-    OWNED rows = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * count * sizeof(int64_t));
-    OWNED given = PyBytes_FromStringAndSize(NULL, count * sizeof(uint64_t)); OWNED zones = PyBytes_FromStringAndSize(NULL, count);
-    Holds holds;
-    if (!rows || !given || !zones || !to_holds(rows, &holds)) return NULL;
-    for (Py_ssize_t byte = 0; byte < seats.len && row < count; byte++)
-        for (unsigned bits = AT(seats, uint8_t, byte); bits && row < count; bits &= bits - 1, row++) {
-            uint16_t at = AT(connections, int64_t, row), seat = 8 * byte + __builtin_ctz(bits);
-            uint16_t attempt = attempts.len ? AT(attempts, int64_t, row) : 0, task[] = {seat, attempt, offer, at};
-            holds.workers[row] = table->worker[at], holds.leases[row] = table->lease[at], holds.tasks[row] = table->given[at];
-            holds.seats[row] = seat, holds.attempts[row] = attempt;
-            memcpy(PyBytes_AS_STRING(given) + row * sizeof task, task, sizeof task);
-            PyBytes_AS_STRING(zones)[row] = table->zone[at];
-        }
-    REQUIRE(row == count);
-    return PyTuple_Pack(3, rows, zones, given);
-}
-
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
     {"close", close_holds, METH_VARARGS, NULL},
@@ -365,10 +289,6 @@ static PyMethodDef functions[] = {
     {"find_any", find_any, METH_VARARGS, NULL},
     {"holders", holders, METH_VARARGS, NULL},
     {"outlast", outlast, METH_VARARGS, NULL},
-    {"find_turns", find_turns, METH_VARARGS, NULL},
-    {"fewest_slots", fewest_slots, METH_VARARGS, NULL},
-    {"count_tasks", count_tasks, METH_VARARGS, NULL},
-    {"make", make, METH_VARARGS, NULL},
     {NULL},
 };
 

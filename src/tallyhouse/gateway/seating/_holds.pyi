@@ -1,4 +1,4 @@
-"""The passes that make a round's holds, and read them.
+"""The passes over a round's holds.
 
 `holds` are the columns of assignment.py's `Holds`, end to end. Sets of seats are packed bitmaps, and numbers
 in columns have 64 bits.
@@ -58,20 +58,3 @@ def outlast(
     table: Table, holds: bytearray, seats: bytes, due: float, awaited_from: float, now: float, /
 ) -> None:
     """Notes those same workers as stragglers, and ends each one's `busy_until` if under `awaited_from`."""
-
-def find_turns(ring: Column, first: int, available: Column, matches: Column, /) -> tuple[bytearray, int]:
-    """The connections that are in both masks, once round a ring of 16-bit numbers, and how many they are."""
-
-def fewest_slots(table: Table, connections: Column, /) -> int:
-    """That any of these workers has free."""
-
-def count_tasks(table: Table, connections: Column, tasks: int, due: float, available: Column, /) -> None:
-    """Each is given so many tasks, the last due then. It stays available if it has a slot left."""
-
-def make(
-    table: Table, connections: Column, seats: bytes, attempts: Column | bytes, offer: int, /
-) -> tuple[bytearray, bytes, bytes]:
-    """Holds of the first of these seats, with their zones and GIVEN rows. Their tasks have been counted.
-
-    `attempts` may be empty, if all are 0.
-    """

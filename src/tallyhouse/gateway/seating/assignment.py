@@ -17,7 +17,8 @@ Small rounds that are dealt together, and go to the same workers in one frame, s
 """
 
 import math
-from collections.abc import Sequence
+from array import array
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -35,7 +36,7 @@ from tallyhouse.gateway.presence.leases import (
     connections_of,
 )
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import _holds
+from tallyhouse.gateway.seating import _dealing, _holds
 from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import Need
 from tallyhouse.wire import bitmaps
@@ -46,7 +47,6 @@ from tallyhouse.wire.mesh import Absence, Alike, FillSeats, Progress, RoundSeats
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
-SEAT_BITS = 16
 ALL_SEATS = -1  # as a bitmap
 EARLY_OFFERS = 3  # that an unseated worker may hand back, as they can overtake the end of its last task
 
@@ -231,28 +231,25 @@ class Assignment(Struct, eq=False, gc=False):
         if order.saved:
             self.saved = (self.saved or {}) | dict(order.saved)
         if order.answered:
-            self._add_answerers(np.frombuffer(order.answered, "<i8"))
+            self._add_answerers(memoryview(order.answered).cast("q"))
 
     def seat(self, connections: Column, seats: Bitmap, offer: int, roster: Roster) -> bytes:
         """Gives these workers, whose tasks have been counted, the first of the seats. Returns GIVEN rows."""
         attempts = self._attempts_of(seats)[: len(connections)] if self._later_attempts else b""
-        rows, zones, given = _holds.make(roster.table, connections, pack(seats), attempts, offer)
+        rows, zones, given = _dealing.make(roster.table, connections, pack(seats), attempts, offer)
         self._add(rows, zones, roster.zones)
         return given
 
-    def adopt(self, holds: Holds, zones: Column, zone_names: list[str]) -> None:
+    def adopt(self, rows: bytearray, zones: bytes, zone_names: list[str]) -> None:
         """Holds that it may have already. `zones` has the number of each worker's zone."""
         self._may_repeat = True
-        if self.rows and _holds.find_any([self.rows], set(holds.leases.tolist())):
-            is_new = ~among(_names(holds), np.sort(_names(self.holds)))
-            holds, zones = holds.take(is_new), zones[is_new]
-        self._add(holds.packed(), zones.astype("u1").tobytes(), zone_names)
+        self._add(*_dealing.find_new(rows, zones, self.rows) if self.rows else (rows, zones), zone_names)
 
     def end_hold(self, worker: int, seat: int, has_failed: bool = False) -> None:
         """The worker no longer owes the seat, and will be given no other."""
         had_lease = _holds.end(self.rows, worker, seat)
         if had_lease is None:
-            self._add_answerers(np.array([worker]))
+            self._add_answerers([worker])
         elif had_lease:
             self._ended |= 1 << seat
         if has_failed and self.is_wide:  # the leader knows of that already
@@ -395,11 +392,11 @@ class Assignment(Struct, eq=False, gc=False):
         elif cause is Cause.OWN:  # it costs an attempt, as the task may be what ended the worker
             offers.dropped |= seats
 
-    def _add_answerers(self, workers: Column) -> None:
+    def _add_answerers(self, workers: Iterable[int]) -> None:
         """Workers that have answered for seats which this gateway may not have given them."""
-        if len(unknown := np.unique(workers[~np.isin(workers, self.holds.workers)])):
-            rest = (np.full(len(unknown), value) for value in (NO_LEASE, NO_SEAT, 0, 0))
-            self._append(Holds(unknown, *rest).packed())
+        if unknown := _dealing.find_strangers(self.rows, array("q", sorted(workers))):
+            rest = (array("q", [value]) * (len(unknown) // 8) for value in (NO_LEASE, NO_SEAT, 0, 0))
+            self._append(bytearray().join([unknown, *rest]))
 
     def _append(self, rows: bytearray) -> None:
         self._may_repeat |= bool(self.rows)
@@ -410,9 +407,3 @@ class Assignment(Struct, eq=False, gc=False):
         if attempt not in self._offers:
             self._offers[attempt] = _Offers()
         return self._offers[attempt]
-
-
-def _names(holds: Holds) -> Column:
-    """One number for each hold's lease and seat."""
-    names: Column = holds.leases << SEAT_BITS | holds.seats
-    return names

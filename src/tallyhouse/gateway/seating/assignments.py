@@ -20,16 +20,16 @@ from tallyhouse import limits
 from tallyhouse.gateway.lanes import of_rounds
 from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import descriptions
-from tallyhouse.gateway.seating.assignment import EXPIRY_S, SEAT_BITS, Assignment, Holds, Register
+from tallyhouse.gateway.seating import _dealing, descriptions
+from tallyhouse.gateway.seating.assignment import EXPIRY_S, Assignment, Register
 from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import RESULT, Alike, FillSeats, RoundSeats, job_of
-from tallyhouse.wire.worker import DECLINED, HELD
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.mesh import Alike, FillSeats, RoundSeats, job_of
+from tallyhouse.wire.worker import DECLINED
 
 UNHEARD_OF_S = 5.0  # past its deadline, for which a round is kept that no leader has said is open
 ACKNOWLEDGED_S = (
@@ -40,6 +40,8 @@ GATHER_WORKERS = 2500  # on a gateway, where a trickle of returners changes ever
 GATHER_S = 0.15
 ADOPTED_ROUNDS = 1000  # in one step
 CANCELLED_S = 15.0  # after a seal, in which a worker that comes back with one of its tasks is told to stop
+
+_Brought = tuple[int, float, bytearray, bytes]  # see `_dealing.sort_brought`
 
 
 class SeatAssignments:
@@ -53,8 +55,8 @@ class SeatAssignments:
         self._unlisted: set[int] = set()  # those that were not open when they came
         self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
         self._cancelled: dict[int, float] = {}  # when, by round; the earliest first
-        self._gathered: dict[int, list[tuple[Column, Column]]] = {}  # by attempt: see `adopt`
-        self._adopting: deque[tuple[Column, Column, int, float]] = deque()  # the same in steps, with `came`
+        self._gathered: dict[int, list[bytes]] = {}  # by attempt: see `adopt`
+        self._adopting: deque[tuple[list[_Brought], float]] = deque()  # the same in steps, with `came`
         self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
 
     @property
@@ -122,15 +124,14 @@ class SeatAssignments:
 
         Those workers came no earlier than `came`. A grace that ends after that must wait for these seats.
         """
-        if not len(rows := rows.take(true_at(of_rounds(rows, self._may_be_open)))):
+        roster, is_wanted = self._roster, of_rounds(rows, self._may_be_open)
+        if not (count := np.count_nonzero(is_wanted)):
             return
         self._came = min(self._came, came)
-        if len(rows) >= GATHER_ROWS or len(self._roster.hellos) >= GATHER_WORKERS:
+        if count >= GATHER_ROWS or len(roster.hellos) >= GATHER_WORKERS:
             self._gathering_since = min(self._gathering_since, now)
-        # By the time that the rows are adopted, their connections' numbers may be other workers'.
-        facts = self._leases.of_connection, self._roster.zone, self._roster.brought
-        senders = np.stack([fact[rows["connection"]] for fact in facts], dtype="i8")
-        self._gathered.setdefault(attempt, []).append((rows, senders))
+        brought = _dealing.note_brought(roster.table, rows, is_wanted, roster.brought, now, DAY)
+        self._gathered.setdefault(attempt, []).append(brought)
         if self._gathering_since == math.inf:
             self._adopt_gathered(now)
 
@@ -141,54 +142,37 @@ class SeatAssignments:
         gathered, self._gathered, came = self._gathered, {}, self._came
         self._gathering_since = self._came = math.inf
         for attempt, parts in gathered.items():
-            rows = np.frombuffer(b"".join(rows.tobytes() for rows, _ in parts), RESULT)
-            senders = np.concatenate([senders for _, senders in parts], axis=1)
-            for some in _in_steps(rows):
-                self._adopting.append((rows.take(some), senders.take(some, axis=1), attempt, came))
+            rounds = sorted(_dealing.sort_brought(b"".join(parts), attempt))
+            for first in range(0, len(rounds), ADOPTED_ROUNDS):
+                self._adopting.append((rounds[first : first + ADOPTED_ROUNDS], came))
         self._adopt_some(now)
 
     def _adopt_some(self, now: float) -> None:
         count = 0
         while self._adopting and count < ADOPTED_ROUNDS:
-            rows, senders, attempt, _ = self._adopting.popleft()
-            count += self._add_holds(rows, senders, attempt, now)
+            rounds, _ = self._adopting.popleft()
+            self._add_holds(rounds, now)
+            count += len(rounds)
         if not (self._adopting or self._gathered):
             later, self._after_gathering = self._after_gathering, []
             for action in later:
                 action()
 
-    def _add_holds(self, rows: Column, senders: Column, attempt: int, now: float) -> int:
-        """Rows in order of round. Returns how many rounds. Those that gain the same holds stay alike."""
-        leases, zones, brought = senders
-        roster, connections = self._roster, rows["connection"].astype("i8")
-        is_running = rows["kind"] == HELD
-        dues = now + np.minimum(rows["word"] * is_running / 1000, DAY)
-        keys, starts, sizes = np.unique(rows["key"], return_index=True, return_counts=True)
-        is_unsealed = list(map(self._may_be_open, keys.tolist()))
-        is_awaited = self._leases.is_open(leases) & np.repeat(is_unsealed, sizes)
-        np.maximum.at(roster.busy_until, connections, dues * is_awaited)
-        holds = Holds(
-            workers=rows["worker"].astype("i8"),
-            leases=leases,
-            seats=rows["seat"].astype("i8"),
-            attempts=np.full(len(rows), attempt),
-            tasks=brought,
-        )
-        latest, names = np.maximum.reduceat(dues, starts).tolist(), leases << SEAT_BITS | holds.seats
-        parts = itertools.starmap(slice, itertools.pairwise([*starts.tolist(), len(rows)]))
-        alike: dict[tuple[Assignment | None, int, float, bytes], tuple[slice, list[int]]] = {}
-        for key, part, due in itertools.compress(zip(keys.tolist(), parts, latest, strict=True), is_unsealed):
-            kind = self._rounds.get(key), job_of(key), due, names[part].tobytes()
-            alike.setdefault(kind, (part, []))[1].append(key)
-        for (known, _, due, _), (part, theirs) in alike.items():
+    def _add_holds(self, rounds: list[_Brought], now: float) -> None:
+        """Rounds that gain the same holds stay alike."""
+        alike: dict[tuple[Assignment | None, int, float, bytes], tuple[bytearray, bytes, list[int]]] = {}
+        for key, due, rows, zones in rounds:
+            if self._may_be_open(key):
+                kind = self._rounds.get(key), job_of(key), due, bytes(rows)
+                alike.setdefault(kind, (rows, zones, []))[2].append(key)
+        for (known, _, due, _), (rows, zones, theirs) in alike.items():
             round_ = known.part(theirs) if known else self._round(theirs[0])
             if not known and len(theirs) > 1:
                 self._bundle(round_, dict.fromkeys(theirs[1:]))
-            round_.adopt(holds.take(part), zones[part], roster.zones)
-            round_.forget_at = max(round_.forget_at, due + UNHEARD_OF_S)
-            if round_.terms is None and due > now:
-                round_.note_deadline(now, due)
-        return len(keys)
+            round_.adopt(rows, zones, self._roster.zones)
+            round_.forget_at = max(round_.forget_at, max(due, now) + UNHEARD_OF_S)
+            if round_.terms is None and due:
+                round_.note_deadline(min(now, due), due)
 
     def release(self, rows: Column, attempt: int, now: float) -> None:
         """A task that is given up as too old was running at the deadline, and so stays owed."""
@@ -343,12 +327,3 @@ class SeatAssignments:
         round_.alike = alike
         self._rounds.update(dict.fromkeys(alike, round_))
         self._unlisted |= set(alike) - self.open
-
-
-def _in_steps(rows: Column) -> list[Column]:
-    """Their places, in order of round. Of a connection's rows for one seat, only the last is taken."""
-    keys, rounds = np.unique(rows["key"], return_inverse=True)
-    names = (rounds << SEAT_BITS | rows["connection"]) << SEAT_BITS | rows["seat"]
-    places = len(rows) - 1 - np.unique(names[::-1], return_index=True)[1]
-    ends = np.searchsorted(rounds[places], range(ADOPTED_ROUNDS, len(keys), ADOPTED_ROUNDS))
-    return np.split(places, ends) if len(rows) else []

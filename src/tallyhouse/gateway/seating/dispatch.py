@@ -25,7 +25,7 @@ from tallyhouse.gateway.epochs import TAG_SHIFT
 from tallyhouse.gateway.outbox import GIVEN, Outbox
 from tallyhouse.gateway.presence.leases import Leases
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import _holds, overlaps
+from tallyhouse.gateway.seating import _dealing, overlaps
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
 from tallyhouse.gateway.seating.together import may_go_together, seat_together
@@ -33,7 +33,7 @@ from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
 from tallyhouse.wire.worker import PLAIN_ITEMS, Offer
 
@@ -248,7 +248,7 @@ class Dispatch:
             if len(turns) < 2 * count:
                 self._strained_until = max(self._strained_until, bundle.due)
             connections = np.sort(turns[:count])
-            size = min(STACK, _holds.fewest_slots(roster.table, connections))
+            size = min(STACK, _dealing.fewest_slots(roster.table, connections))
             some, keys = self._part(bundle, keys[:size]), keys[size:]
             rows = np.frombuffer(self._seat(some, seats, connections, 0, now), GIVEN)
             roster.pass_turn(need, int(turns[count - 1]))
@@ -311,7 +311,7 @@ class Dispatch:
         if most * sum(len(_terms(each).input) for each in stack) > SENT_BYTES - self._bytes:
             return False
         connections, benching = turns[:most], roster.benching
-        free_slots = _holds.fewest_slots(roster.table, connections)
+        free_slots = _dealing.fewest_slots(roster.table, connections)
         if free_slots < len(stack) or benching.needs_review or benching.has_missed(need, connections):
             return False
         for round_ in stack:
@@ -324,14 +324,7 @@ class Dispatch:
         """The places in `turns` of the first workers that are free, and have had no seat in this round."""
         wanted = min(seats, self._affordable(round_))
         available = self._roster.unbenched(self._available, _terms(round_).need)
-        for some in turns[: wanted + 16], turns:
-            fit = available[some]
-            if round_.rows:
-                fit &= ~np.isin(self._roster.worker[some].view("i8"), round_.holds.workers)
-            places = true_at(fit)[:wanted]
-            if len(places) == wanted or len(some) == len(turns):
-                break
-        return places
+        return np.frombuffer(_dealing.pick(self._roster.table, round_.rows, turns, available, wanted), "i8")
 
     def _seat(
         self, round_: Assignment, waiting: Bitmap, connections: Column, index: int, now: float
@@ -344,7 +337,7 @@ class Dispatch:
             round_.zero + terms.due,
         )
         roster.note_tasks(connections, terms.need, keys, due, is_late, now)
-        _holds.count_tasks(roster.table, connections, len(keys), due, self._available)
+        _dealing.count_tasks(roster.table, connections, len(keys), due, self._available)
         given = round_.seat(connections, waiting, index, roster)
         roster.review_benching(now)  # a probe is one task
         return given

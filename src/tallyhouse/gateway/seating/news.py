@@ -13,8 +13,11 @@ A round is wide only where there are workers to spare for it, so no count of its
 Any other round is told of a loss at once if it may soon close. Smaller gateways wait less, in proportion.
 """
 
+import heapq
+import itertools
 import math
 from collections.abc import Iterable
+from operator import attrgetter
 
 import numpy as np
 
@@ -34,6 +37,7 @@ WIDE_HOLDS = 32  # which must be this many
 SOON_S = 0.05  # before a wide round may close
 NEAR_SHARE, FAR_SHARE = 0.005, 0.25  # of the workers
 FAR_GATHERS = 4
+REFILE_S = 0.3
 
 
 class News:
@@ -43,7 +47,14 @@ class News:
         self._count = 0  # of all the changes so far
         self._noted = -math.inf
         self.distant: set[int] = set()  # the keys of the wide rounds whose results can wait in lanes
-        self._wide: dict[Assignment, None] = {}  # and some that have ceased to be
+        # The wide rounds that may soon close, and the others, in the order in which they were described.
+        # Both have some that have ceased to be wide.
+        self._near: dict[Assignment, None] = {}
+        self._far: dict[Assignment, None] = {}
+        self._turns: list[
+            tuple[float, int, int, Assignment]
+        ] = []  # a heap: when to file each anew, and its key
+        self._serials = itertools.count()
         self._lost_lease = np.zeros(
             len(roster.worker), "i8"
         )  # by connection: the last that ceased to be live,
@@ -78,8 +89,14 @@ class News:
             if is_large and not (round_.waiting or round_.panel):
                 needs = [round_.need.untimed] if round_.need else supply
                 able = min((supply[need].able if need in supply else 0 for need in needs), default=0)
-                if 2 * round_.size <= able:
-                    round_.is_wide, self._wide[round_] = True, None
+                round_.is_wide = 2 * round_.size <= able
+            if round_ in (filed := self._near if round_ in self._near else self._far):
+                filed[round_] = filed.pop(round_)
+                if not round_.is_wide:
+                    self.distant.discard(round_.key)
+            elif round_.is_wide:
+                self._far[round_] = None
+                heapq.heappush(self._turns, (now, next(self._serials), round_.key, round_))
 
     def spread(self, shards: Iterable[SeatAssignments], now: float) -> None:
         """Marks the rounds that are due a report."""
@@ -90,9 +107,9 @@ class News:
         has_news = is_due or lost or returned
         narrow = [round_ for shard in shards for round_ in shard if not round_.is_wide] if has_news else []
         if returned:
-            _mark(
-                [round_ for round_ in self._wide if round_.is_wide and round_.described_at >= since], returned
-            )
+            for filed in self._near, self._far:
+                told = itertools.takewhile(lambda round_: round_.described_at >= since, reversed(filed))
+                _mark([round_ for round_ in told if round_.is_wide], returned)
         self._tell_wide(gather_s, now)
         if is_due:
             _mark(narrow, leases)
@@ -123,20 +140,36 @@ class News:
         return set(leases.tolist()), float(self._lost_at[connections].min()) if were_lost else -math.inf
 
     def _tell_wide(self, gather_s: float, now: float) -> None:
-        count, workers, distant = self._count, len(self._roster.hellos), set()
-        near = count - NEAR_SHARE * workers, now - gather_s
-        far = count - FAR_SHARE * workers, now - FAR_GATHERS * gather_s
-        for round_ in list(self._wide):
-            if not round_.is_wide:
-                del self._wide[round_]
-                continue
-            if round_.may_close_at > now + lanes.WAIT_S:
-                distant.add(round_.key)
-            if round_.changes_told < count or round_.has_untold_failure:
-                changes, at = near if round_.may_close_at <= now + SOON_S else far
-                if round_.changes_told <= changes or round_.described_at <= at:
+        if self._turns and self._turns[0][0] <= now:
+            self._file_anew(now)
+        count, workers = self._count, len(self._roster.hellos)
+        for filed, share, gathers in (self._near, NEAR_SHARE, 1), (self._far, FAR_SHARE, FAR_GATHERS):
+            changes, at = count - share * workers, now - gathers * gather_s
+            for round_ in filed:
+                if round_.changes_told > changes and round_.described_at > at:
+                    break
+                if round_.is_wide and (round_.changes_told < count or round_.has_untold_failure):
                     round_.note_change()
-        self.distant = distant
+
+    def _file_anew(self, now: float) -> None:
+        near, due = [], []
+        while self._turns and self._turns[0][0] <= now:
+            due.append(heapq.heappop(self._turns))
+        for _, serial, key, round_ in due:
+            self.distant.discard(key)
+            if not round_.is_wide:
+                del (self._near if round_ in self._near else self._far)[round_]
+                continue
+            urgent_at, near_at = round_.may_close_at - lanes.WAIT_S, round_.may_close_at - SOON_S
+            if now < urgent_at:
+                self.distant.add(round_.key)
+            elif now >= near_at and round_ in self._far:
+                near.append(round_)
+                del self._far[round_]
+            turn = min(at for at in (urgent_at, near_at, now + REFILE_S) if at > now)
+            heapq.heappush(self._turns, (turn, serial, round_.key, round_))
+        if near:
+            self._near = dict.fromkeys(sorted([*near, *self._near], key=attrgetter("described_at")))
 
 
 def _mark(rounds: list[Assignment], leases: set[int]) -> None:

@@ -14,7 +14,7 @@ import numpy as np
 
 from tallyhouse.gateway.presence.leases import Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import _holds
+from tallyhouse.gateway.seating import _dealing, _holds
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.wire.columns import Column, among, true_at
 from tallyhouse.wire.mesh import HELD_S, RESULT
@@ -43,7 +43,7 @@ class StuckWorkers:
         taken to owe those seats until their rounds seal.
         """
         roster = self._roster
-        if rows and _holds.fewest_slots(roster.table, true_at(roster.live[: roster.top])) < AMPLE_SLOTS:
+        if rows and _dealing.fewest_slots(roster.table, true_at(roster.live[: roster.top])) < AMPLE_SLOTS:
             self._answers += [each.tobytes() for each in rows]
 
     def review(self, rounds: Iterable[Assignment], now: float) -> None:

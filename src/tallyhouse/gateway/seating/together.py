@@ -6,7 +6,7 @@ A round with n seats takes the first n workers.
 import itertools
 
 from tallyhouse.gateway.presence.roster import Roster
-from tallyhouse.gateway.seating import _holds
+from tallyhouse.gateway.seating import _dealing
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.wire.columns import Column
 
@@ -22,7 +22,7 @@ def seat_together(stack: list[Assignment], workers: Column, roster: Roster, avai
         dues = [round_.due for round_, count in zip(stack, counts, strict=True) if count >= stop]
         connections[start:stop].sort()  # so that later passes read the roster in order
         # A worker gets all of its tasks in one frame, so the last one's number will do for each.
-        _holds.count_tasks(roster.table, connections[start:stop], len(dues), max(dues), available)
+        _dealing.count_tasks(roster.table, connections[start:stop], len(dues), max(dues), available)
     return [
         round_.seat(connections[:count], round_.waiting, offer, roster)
         for offer, (round_, count) in enumerate(zip(stack, counts, strict=True))
