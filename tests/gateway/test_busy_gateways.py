@@ -7,6 +7,7 @@ from tallyhouse.gateway import _results, lanes, results
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
 from tallyhouse.gateway.presence import inventories
 from tallyhouse.gateway.seating import assignments, news, supply
+from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT, TICK_S, FillSeats, Sealed, Terms, round_key
@@ -68,6 +69,36 @@ def test_a_seat_that_is_owed_again_is_never_put_off(bench):
     bench.frozen.clear()
     bench.run(0.05)
     assert len(bench.seats(1, "running")) == 15
+
+
+def test_a_silence_is_spared_until_its_round_may_close_so_its_end_is_no_news(bench):
+    first, second, third, *_ = ask(bench, 1, 15, 3.0)
+    silence(bench, [first])
+    while len(bench.seats(1, "running")) == 15:
+        bench.run(0.01)
+    silence(bench, [second, third])
+    bench.frozen.remove(first)
+    bench.run(0.02)
+    assert len(bench.seats(1, "running")) == 15
+    bench.rounds = {}
+    bench.frozen.remove(second)
+    bench.run(0.02)
+    assert not bench.rounds
+    bench.run(bench.gateway.sessions[SHARD].assignments.get(round_key(1, 1)).may_close_at - bench.now)
+    assert len(bench.seats(1, "running")) == 14
+
+
+@pytest.mark.parametrize(("outcome", "running"), [(1, 15), (Code.WAIT, 14)])
+def test_the_loss_of_a_worker_whose_seat_has_a_receipt_can_wait(bench, outcome, running):
+    (first, task), *_ = ask(bench, 1, 15, 0).items()
+    row = round_key(1, 1), bench.gateway.roster.worker[first], 0, task.seat, 1, first
+    bench.gateway.sessions[SHARD].results.add((np.array([row], RESULT), []))
+    bench.run(0.02)
+    bench.update(outcomes=[outcome.to_bytes(4, "little")])
+    bench.gateway.connections.close(first)
+    del bench.workers[first]
+    bench.run(0.05)
+    assert len(bench.seats(1, "running")) == running
 
 
 def test_workers_that_hang_up_after_their_silence_are_not_another_great_loss(bench):

@@ -72,10 +72,16 @@ def test_holds_are_sorted_out_by_their_leases(case):
     of, at, (_, leases, seats, attempts, tasks), rows = case.of, case.at, case.holds, case.holds.packed()
     is_live, is_behind = of.live_lease[at] == leases, of.is_behind[at]
     reached = case.is_open & (tasks <= (of.given - ((of.given - of.received) & 0xFFFF))[at]) & ~case.is_among
-    unheard = case.is_open & ~is_live & ~is_behind
+    spared, answered = case.random.bytes(9000), case.random.bytes(9000)
+    is_spared, is_answered = (bitmaps.contains(bitmaps.unpack(each), seats) for each in (spared, answered))
+    has_lost = (~is_live & (leases != 0) & is_spared & ~is_answered).any()
+    assert _holds.has_lost(case.table, rows, spared, answered) == has_lost
+    runs = is_live | case.is_open & ~is_behind & is_spared
+    unheard = case.is_open & ~runs & ~is_behind
     missed = case.is_open & is_behind & np.isfinite(of.missed_since[at])
-    running, *sets, has_unleased = _holds.sort_out(case.table, rows, case.some)
-    assert running == bitmaps.pack(bitmaps.of_numbers(seats[is_live]))
+    running, *sets, awaited, has_unleased = _holds.sort_out(case.table, rows, case.some, spared, answered)
+    assert awaited == leases[case.is_open & ~runs & ~is_answered].tobytes()
+    assert running == bitmaps.pack(bitmaps.of_numbers(seats[runs]))
     assert list(map(unpacked, sets)) == [
         by_number(seats[reached], attempts[reached]),
         by_number(seats[unheard], attempts[unheard]),

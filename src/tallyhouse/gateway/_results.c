@@ -160,6 +160,29 @@ static PyObject *sort_outcomes(PyObject *module, PyObject *args) {
     return Py_BuildValue("NO", parts ? parts_of(&rows, blobs, places, parts) : PyList_New(0), refused);
 }
 
+static PyObject *note_answered(PyObject *module, PyObject *args) {
+    BORROWED(rows); BORROWED(outcomes);
+    PyObject *by_key;
+    if (!PyArg_ParseTuple(args, "y*y*O!", &rows, &outcomes, &PyDict_Type, &by_key)) return NULL;
+    REQUIRE(COUNT(outcomes, uint32_t) == COUNT(rows, Result));
+    struct { uint64_t key; char *seats; size_t size; } memo[1 << MEMO_BITS], *known;
+    uint8_t is_used[1 << MEMO_BITS] = {0};
+    for (size_t at = 0; at < COUNT(rows, Result); at++) {
+        Result row = AT(rows, Result, at);
+        known = &memo[slot_of(row.origin)];
+        if (!is_used[known - memo] || known->key != row.origin) {
+            OWNED key = PyLong_FromUnsignedLongLong(row.origin);
+            if (!key) return NULL;
+            PyObject *seats = PyDict_GetItem(by_key, key);
+            REQUIRE(!seats || PyByteArray_Check(seats));
+            is_used[known - memo] = true, known->key = row.origin, known->size = seats ? PyByteArray_GET_SIZE(seats) : 0;
+            known->seats = seats ? PyByteArray_AS_STRING(seats) : NULL;
+        }
+        if (AT(outcomes, uint32_t, at) < FIRST_CODE && row.seat / 8 < known->size) known->seats[row.seat / 8] |= 1 << row.seat % 8;
+    }
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef functions[] = {
     {"split", split, METH_VARARGS, NULL},
     {"sort_into_lanes", sort_into_lanes, METH_VARARGS, NULL},
@@ -167,6 +190,7 @@ static PyMethodDef functions[] = {
     {"find_absent", find_absent, METH_VARARGS, NULL},
     {"introduce", introduce, METH_VARARGS, NULL},
     {"sort_outcomes", sort_outcomes, METH_VARARGS, NULL},
+    {"note_answered", note_answered, METH_VARARGS, NULL},
     {NULL},
 };
 

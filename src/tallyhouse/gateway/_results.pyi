@@ -36,3 +36,6 @@ def sort_outcomes(
 
     Then the outcomes of those that failed or did not take their seats, by key, worker and seat.
     """
+
+def note_answered(rows: Column, outcomes: Column, seats: dict[int, bytearray], /) -> None:
+    """Adds the seats of those with receipts to their rounds' packed bitmaps, where there is one with room."""

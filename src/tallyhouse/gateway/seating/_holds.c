@@ -54,8 +54,9 @@ static inline int file_seat(Filing *filing, double number, uint16_t seat) {
 static PyObject *sort_out(PyObject *module, PyObject *args) {
     Table *table;
     Holds holds;
-    BORROWED(arrived);
-    if (!PyArg_ParseTuple(args, "O&O&y*", to_table, &table, to_holds, &holds, &arrived)) return NULL;
+    BORROWED(arrived); BORROWED(spared); BORROWED(answered);
+    if (!PyArg_ParseTuple(args, "O&O&y*y*y*", to_table, &table, to_holds, &holds, &arrived, &spared, &answered)) return NULL;
+    BUFFER(awaited);
     uint64_t words[2][MOST_SEATS / 64];
     Seats running = {words[0]}, first_reached = {words[1]};
     bool has_unleased = false;
@@ -78,6 +79,8 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
             if (!holds.attempts[row]) add_seat(&first_reached, seat);
             else if (file_seat(&reached, holds.attempts[row], seat)) return NULL;
         }
+        if (!is_live && !table->is_behind[at] && has_seat(&spared, seat)) add_seat(&running, seat), is_live = true;
+        if (!is_live && !has_seat(&answered, seat)) append(&awaited, &lease, sizeof lease);
         if (table->is_behind[at]) {
             if (isfinite(table->missed_since[at]) && file_seat(&missed, table->missed_since[at], seat)) return NULL;
         } else if (!is_live && file_seat(&unheard, holds.attempts[row], seat))
@@ -87,7 +90,21 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
         OWNED attempt = PyLong_FromLong(0); OWNED seats = packed(first_reached);
         if (!seats || PyDict_SetItem(reached_sets, attempt, seats)) return NULL;
     }
-    return Py_BuildValue("NOOON", packed(running), reached_sets, unheard_sets, missed_sets, PyBool_FromLong(has_unleased));
+    return Py_BuildValue("NOOOy#N", packed(running), reached_sets, unheard_sets, missed_sets, BYTES(awaited),
+                         PyBool_FromLong(has_unleased));
+}
+
+static PyObject *has_lost(PyObject *module, PyObject *args) {
+    Table *table;
+    Holds holds;
+    BORROWED(running); BORROWED(answered);
+    if (!PyArg_ParseTuple(args, "O&O&y*y*", to_table, &table, to_holds, &holds, &running, &answered)) return NULL;
+    for (size_t row = 0; row < holds.count; row++) {
+        int64_t lease = holds.leases[row];
+        if (table->live_lease[connection_of(lease)] == lease || !lease) continue;
+        if (has_seat(&running, holds.seats[row]) && !has_seat(&answered, holds.seats[row])) Py_RETURN_TRUE;
+    }
+    Py_RETURN_FALSE;
 }
 
 /* Files the seat of a hold whose lease has closed. Returns whether its worker had it, or -1 with an exception. */
@@ -238,7 +255,9 @@ static PyObject *find_any(PyObject *module, PyObject *args) {
     if (PyErr_Occurred()) return NULL;
     for (Py_ssize_t index = 0; index < PyList_GET_SIZE(rounds); index++) {
         Holds holds;
-        if (!to_holds(PyList_GET_ITEM(rounds, index), &holds)) return NULL;
+        PyObject *item = PyList_GET_ITEM(rounds, index);
+        if (PyBytes_Check(item)) holds = (Holds){PyBytes_GET_SIZE(item) / sizeof(int64_t), .leases = (int64_t *)PyBytes_AS_STRING(item)};
+        else if (!to_holds(item, &holds)) return NULL;
         int has_any = 0;
         for (const int64_t *lease = holds.leases, *stop = lease + holds.count; lease < stop && !has_any; lease++) {
             if (!(may_match[connection_of(*lease) / 8] >> connection_of(*lease) % 8 & 1)) continue;
@@ -281,6 +300,7 @@ static PyObject *outlast(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"sort_out", sort_out, METH_VARARGS, NULL},
+    {"has_lost", has_lost, METH_VARARGS, NULL},
     {"close", close_holds, METH_VARARGS, NULL},
     {"end", end, METH_VARARGS, NULL},
     {"join", join, METH_VARARGS, NULL},

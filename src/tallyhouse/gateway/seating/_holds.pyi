@@ -12,14 +12,18 @@ from tallyhouse.wire.columns import Column
 _How = TypeVar("_How")
 
 def sort_out(
-    table: Table, holds: bytearray, arrived: bytes, /
-) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], bool]:
-    """The seats with a live lease, three sets of those with an open one, and whether any hold has neither.
+    table: Table, holds: bytearray, arrived: bytes, spared: bytes, answered: bytes | bytearray, /
+) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], bytes, bool]:
+    """The seats with a live lease, which a silent one passes for if its seat is `spared`.
 
-    The three may end in zeros. They are: by attempt, those whose tasks have arrived; by attempt, those whose
-    workers are silent; and those whose workers are missed, by since when. The first leaves out the seats in
-    `arrived`, as they are known already.
+    Then three sets of those with an open one, which may end in zeros: by attempt, those whose tasks have
+    arrived, but for the known ones in `arrived`; by attempt, those whose workers are silent; and those whose
+    workers are missed, by since when. Then the open leases that are not live, of seats that are not
+    `answered`, and whether any hold has no open lease.
     """
+
+def has_lost(table: Table, holds: bytearray, running: bytes, answered: bytes | bytearray, /) -> bool:
+    """Whether a seat that was running, and is not answered, has a hold whose lease is not live."""
 
 def close(
     table: Table,
@@ -48,8 +52,8 @@ def group(holds: bytearray, zones: bytes, /) -> tuple[list[tuple[int, bytes]], l
 def count_able(table: Table, holds: bytearray, others: tuple[int, ...], able: Column, /) -> int:
     """How many workers are able, of those with a live lease among these and those on other connections."""
 
-def find_any(rounds: list[bytearray], leases: set[int], /) -> list[int]:
-    """Which of these rounds' holds have any of the leases."""
+def find_any(rounds: list[bytearray] | list[bytes], leases: set[int], /) -> list[int]:
+    """Which of these rounds' holds have any of the leases. Bytes are a column of leases alone."""
 
 def holders(table: Table, holds: bytearray, seats: bytes, /) -> tuple[bytes, bytes]:
     """The connections and the seats of the holds with one of these seats and an open lease."""

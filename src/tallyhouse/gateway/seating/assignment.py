@@ -2,7 +2,7 @@
 
 A **hold** is a worker's id, its lease, a seat, the attempt, and the task's number on its connection.
 No hold says whether its worker lives or has the task. Both are read from the lease whenever the round is
-described, so a description is always the whole truth as this gateway knows it.
+described, so a description is the whole truth as this gateway knows it, but for what news.py puts off.
 
 - A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
   When it lets the seat go, or its connection closes, the hold only loses its lease.
@@ -100,6 +100,9 @@ class Register:
     unreported: "dict[Assignment, bool]" = field(default_factory=dict)
     report_again: "dict[Assignment, float]" = field(default_factory=dict)  # when; the soonest first
     parted: "list[Assignment]" = field(default_factory=list)  # with waiting seats, for the dispatcher
+    answered: dict[int, bytearray] = field(
+        default_factory=dict
+    )  # by wide round: seats known to have receipts
 
 
 class Assignment(Struct, eq=False, gc=False):
@@ -120,8 +123,11 @@ class Assignment(Struct, eq=False, gc=False):
     expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
     may_close_at: float = -math.inf  # going by its job's last rounds
     offered_at: float = -math.inf  # when a worker was last given a seat
-    is_wide: bool = False  # as of its last description: see news.py, as for the next three
-    described_at: float = -math.inf
+    is_wide: bool = False  # as of its last description: see news.py, as for the next six
+    running: bytes = b""
+    awaited: bytes = b""  # the open leases whose unanswered seats were left out of that
+    spares_silent: bool = False  # its next description will not say that a running seat's worker is silent
+    described_at: float = -math.inf  # without that
     changes_told: int = 0
     has_untold_failure: bool = False
     fills: int = 0
@@ -151,6 +157,10 @@ class Assignment(Struct, eq=False, gc=False):
     @property
     def size(self) -> int:
         return len(self.rows) // HOLD_BYTES
+
+    @property
+    def answered(self) -> bytes | bytearray:
+        return self.register.answered.get(self.key, b"")
 
     @property
     def held(self) -> Bitmap:
@@ -295,7 +305,9 @@ class Assignment(Struct, eq=False, gc=False):
     def describe(self, roster: Roster, leases: Leases, zero: float, now: float) -> RoundSeats:
         """`zero` is when the shard's clock began, on ours."""
         arrived = pack(self._offers[0].reached) if 0 in self._offers and len(self._offers) == 1 else b""
-        running, reached, unheard, missed, has_unleased = _holds.sort_out(roster.table, self.rows, arrived)
+        running, reached, unheard, missed, self.awaited, has_unleased = _holds.sort_out(
+            roster.table, self.rows, arrived, self.running if self.spares_silent else b"", self.answered
+        )
         for attempt, seats in reached.items():
             self._offers_of(attempt).reached |= unpack(seats)
         for attempt, seats in unheard.items():

@@ -51,7 +51,7 @@ class SeatAssignments:
         self._gathering_since = self._came = math.inf  # the second is of the first worker among them
         self._shard, self._roster, self._leases = shard, roster, leases
         self._register = Register()
-        self._rounds = self._register.by_key
+        self._rounds, self.answered = self._register.by_key, self._register.answered
         self._unlisted: set[int] = set()  # those that were not open when they came
         self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
         self._cancelled: dict[int, float] = {}  # when, by round; the earliest first
@@ -89,6 +89,8 @@ class SeatAssignments:
         self._register.unreported = dict.fromkeys(self._rounds.values(), False) | self._register.unreported
         for round_ in self._register.unreported:
             round_.fills = round_.withdrawn = 0
+            round_.spares_silent = False
+        self.answered.clear()  # a recovery may have undone some
 
     def end_epoch(self, is_lost: Callable[[int], bool], now: float) -> list[Assignment]:
         """Forget the rounds that a recovery lost, and return them. It may have undone any seal too."""
@@ -304,6 +306,7 @@ class SeatAssignments:
             else:
                 register.unreported.pop(round_, None)
                 register.report_again.pop(round_, None)
+                register.answered.pop(key, None)
                 round_.waiting, round_.terms, round_.is_wide = 0, None, False
 
     def tidy(self, now: float) -> None:
