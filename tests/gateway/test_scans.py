@@ -1,7 +1,5 @@
 """The native passes over all of a gateway's workers, and over its results, against the same in NumPy."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -149,8 +147,8 @@ def test_results_keep_their_blobs_and_order_however_they_are_sorted(case):
     assert [*refused] == rows[is_refused][["key", "worker", "seat"]].tolist()
     assert [*refused.values()] == outcomes[is_refused].tolist()
     told = of.heard.copy()
-    hellos = {each: SimpleNamespace(name=f"w{each}") for each in range(size)}
+    known = [f"w{each}" for each in range(size)]
     rows["worker"], untold = rows["connection"], [each for each in rows["connection"] if of.heard[each] < 2]
-    zones, names = _results.introduce(table, rows, hellos, told, 2.0, 9.0)
+    zones, names = _results.introduce(table, rows, known, told, 2.0, 9.0)
     assert zones == of.zone[rows["connection"]].tobytes() and (told[untold] == 9).all()
     assert names == {each: f"w{each}" for each in untold}

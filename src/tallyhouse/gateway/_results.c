@@ -118,10 +118,10 @@ static PyObject *introduce(PyObject *module, PyObject *args) {
     BORROWED(rows); BORROWED(told);
     double since, now;
     PyObject *known;
-    if (!PyArg_ParseTuple(args, "O&y*O!w*dd", to_table, &table, &rows, &PyDict_Type, &known, &told, &since, &now)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&y*O!w*dd", to_table, &table, &rows, &PyList_Type, &known, &told, &since, &now)) return NULL;
     size_t count = COUNT(rows, Result), connections = COUNT(told, double);
-    OWNED zones = PyBytes_FromStringAndSize(NULL, count); OWNED names = PyDict_New(); OWNED field = PyUnicode_InternFromString("name");
-    if (!zones || !names || !field) return NULL;
+    OWNED zones = PyBytes_FromStringAndSize(NULL, count); OWNED names = PyDict_New();
+    if (!zones || !names) return NULL;
     const Result *row = rows.buf;
     double *told_at = told.buf;
     for (size_t at = 0; at < count; at++, row++) {
@@ -129,9 +129,8 @@ static PyObject *introduce(PyObject *module, PyObject *args) {
         PyBytes_AS_STRING(zones)[at] = table->zone[row->connection];
         if (told_at[row->connection] >= since) continue;
         told_at[row->connection] = now;
-        OWNED connection = PyLong_FromLong(row->connection); OWNED worker = PyLong_FromUnsignedLongLong(row->worker);
-        OWNED hello = connection && worker ? PyObject_GetItem(known, connection) : NULL;
-        OWNED name = hello ? PyObject_GetAttr(hello, field) : NULL;
+        OWNED worker = PyLong_FromUnsignedLongLong(row->worker);
+        PyObject *name = worker ? PyList_GetItem(known, row->connection) : NULL;
         if (!name || PyDict_SetItem(names, worker, name)) return NULL;
     }
     return PyTuple_Pack(2, zones, names);

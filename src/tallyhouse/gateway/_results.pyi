@@ -4,7 +4,6 @@ from collections.abc import Set
 
 from tallyhouse.gateway.table import Table
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.worker import Hello
 
 def split(
     rows: Column, blobs: list[bytes], places: Column | bytes, parts: int, /
@@ -25,7 +24,7 @@ def find_absent(table: Table, rows: Column, /) -> bytes:
     """A mask of those whose workers have gone, or nothing if there are none."""
 
 def introduce(
-    table: Table, rows: Column, hellos: dict[int, Hello], told: Column, since: float, now: float, /
+    table: Table, rows: Column, names: list[str], told: Column, since: float, now: float, /
 ) -> tuple[bytes, dict[int, str]]:
     """Each row's zone, and the names of the workers last `told` of before `since`, which they now are."""
 

@@ -4,11 +4,11 @@ from collections.abc import Callable, Sequence
 from itertools import filterfalse, groupby
 from operator import attrgetter
 
-from msgspec import DecodeError
 from msgspec.msgpack import Decoder
 
 from tallyhouse import limits
 from tallyhouse.errors import Invalid, ProtocolError
+from tallyhouse.gateway.presence import _comings
 from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode
 from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
@@ -21,19 +21,14 @@ _counts_and_zone = attrgetter("slots", "busy", "held", "zone")
 
 
 def read_hellos(payloads: Sequence[bytes], authorize: Callable[[str], object]) -> list[Hello]:
-    """Raises if any of them is refused. Workers of one kind are left sharing its objects."""
+    """Raises if any of them is refused. Workers that are alike share their objects."""
     try:
-        hellos = list(map(_hello.decode, payloads))
-    except (DecodeError, ValueError, RecursionError):
-        hellos = []
-    if {hello.protocol for hello in hellos} != {PROTOCOL}:
-        hellos = list(map(_decode, payloads))
-    for kind, alike in groupby(hellos, kind_of):
-        handlers, tags, token = kind
+        hellos, models = _comings.decode_hellos(tuple(payloads), _decode)
+    except UnicodeDecodeError as error:
+        raise ProtocolError(f"bad message: {error}") from None
+    for (handlers, tags, token), _ in groupby(models, kind_of):
         authorize(token)
         _check_kind(handlers, tags)
-        for hello in alike:
-            hello.handlers, hello.tags, hello.token = kind
     names = sorted([hello.name for hello in hellos], key=len)
     for name in *names[:1], *names[-1:], *filterfalse(str.isprintable, names):
         check_name("the worker's name", name)
@@ -43,7 +38,6 @@ def read_hellos(payloads: Sequence[bytes], authorize: Callable[[str], object]) -
 
 
 def _decode(payload: bytes) -> Hello:
-    """Says why, if it is refused."""
     try:
         hello = decode(_hello, payload)
     except ProtocolError:

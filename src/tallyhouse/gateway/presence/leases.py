@@ -16,13 +16,13 @@ wait. A worker that comes back takes out a new lease, and says which seats it st
 import math
 from collections import Counter, deque
 from enum import IntEnum, auto
-from itertools import repeat
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
-from tallyhouse.gateway.presence import _scans
+from tallyhouse.gateway.presence import _comings, _scans
 from tallyhouse.gateway.presence.leavers import Leavers
 from tallyhouse.gateway.presence.roster import Kind, Roster
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S
@@ -60,10 +60,16 @@ class Mover(Struct, gc=False):
     due: float  # at another gateway, if it lives
 
 
-class _Absentee(Struct, gc=False):
-    until: float
+# A lease, the last task that its worker acknowledged, that worker, and the bounds on its last frame's time.
+_Gone = tuple[int, int, int, float, float]
+
+
+class _Party(Struct, gc=False):
+    """Workers of one kind whose connections closed alike."""
+
+    closing: Closing
     kind: Kind
-    mover: Mover
+    members: list[_Gone]
 
 
 class Changes(NamedTuple):
@@ -79,7 +85,8 @@ class Leases:
         self.missed_since = column("missed_since", math.inf)  # finite where the roster's `unsure` is set
         self.is_behind = column("is_behind")  # the same workers, and those that have been missed for longer
         self.reached_at = column("reached_at")  # of those that are not able: when each went out of reach
-        self.closings: dict[int, tuple[float, Closing]] = {}  # by lease, with the last task that it had
+        # By lease, as of the last review, each with the last task that its worker had.
+        self.closings: dict[int, tuple[float, Closing]] = {}
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.leavers = Leavers()
         self.excused_since = -math.inf  # the latest start of a grace
@@ -89,9 +96,10 @@ class Leases:
         self._roster = roster
         self._serial = 0
         self._came_back = column("came_back")  # when each last did; infinite while it is silent
-        self._just_closed: list[tuple[int, Kind, Mover]] = []  # a lease, and the rest of its _Absentee
-        self._forget_at: deque[tuple[float, int]] = deque()  # each closing
-        self._absentees: dict[Cause, deque[_Absentee]] = {cause: deque() for cause in self.absent}
+        self._just_closed: list[_Party] = []
+        self._forget_at: deque[tuple[float, list[int]]] = deque()  # the closings of these leases
+        # Until when each is counted in `absent`.
+        self._absentees: dict[Cause, deque[tuple[float, _Party]]] = {cause: deque() for cause in self.absent}
         self._missed_anew: set[int] = set()
         self._bench_reviews = 0  # that the last review took account of
         self._reviewed = -math.inf
@@ -118,31 +126,13 @@ class Leases:
 
     def close(self, connections: Column, cause: Cause, since: float = math.inf) -> None:
         """Call it while they are still on the roster. `since` is when their relay was lost, if it was."""
-        roster, leases = self._roster, self.of_connection[connections].tolist()
-        heard = roster.detector.heard[connections]
-        is_silent = ~(roster.live[connections] | roster.unsure[connections]) & (
-            heard < self._reviewed - BEAT_S
-        )
-        causes = cause, cause if cause is Cause.DEATH else Cause.SILENCE
-        closings = map(
-            Closing,
-            [causes[silent] for silent in is_silent.tolist()],
-            np.minimum(since, self.missed_since[connections]).tolist(),
-            repeat(cause is Cause.OWN),
-            (roster.leaving[connections] & ~roster.moving[connections]).tolist(),
-        )
-        had = repeat(math.inf) if cause is Cause.DEATH else roster.acknowledged(connections).tolist()
-        self.closings.update(zip(leases, zip(had, closings, strict=False), strict=True))
-        # A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since.
-        earliest = np.where(roster.ready[connections], heard - roster.heard_within[connections], -math.inf)
-        workers, kinds = (
-            roster.worker[connections].tolist(),
-            map(roster.kinds.__getitem__, connections.tolist()),
-        )
-        movers = map(Mover, workers, earliest.tolist(), (heard + RECONNECT_S).tolist())
-        self._just_closed += zip(leases, kinds, movers, strict=True)
-        self.of_connection[connections], self.missed_since[connections] = NO_LEASE, math.inf
-        self.is_behind[connections], self._is_stirred[connections] = False, self._was_live[connections]
+        groups = _comings.close_leases(self._roster.table, connections, self._reviewed - BEAT_S, since)
+        for (is_silent, missed_since, is_draining, _), members in groups.items():
+            why = Cause.SILENCE if is_silent and cause is not Cause.DEATH else cause
+            closing = Closing(why, missed_since, cause is Cause.OWN, is_draining)
+            self._just_closed.append(
+                _Party(closing, self._roster.kinds[connections_of(members[0][0])], members)
+            )
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
@@ -176,11 +166,10 @@ class Leases:
         self.silent_since = max(self.silent_since, stalled_until, silent_since)
         self.revived_at = max(self.revived_at, revived_at)
         self._forget_closings(now)
-        closed = self._date_closings(now)
+        closed, in_grace = self._date_closings(now)
         missed_anew, self._missed_anew = self._missed_anew, set()
         if not (were_live or are_live or closed or missed_anew):
             return None
-        in_grace = {lease for lease in closed if self.closings[lease][1].cause in GRACED}
         lost = (were_live - are_live | closed | draining) - in_grace
         regained = are_live - were_live | missed_anew
         return Changes(regained, lost, were_live | are_live | regained | closed)
@@ -197,54 +186,66 @@ class Leases:
 
     def movers(self, now: float) -> list[Mover]:
         """Those that lately left through the cluster's doing. A slow gateway may not have listed them yet."""
-        movers = [absentee.mover for absentee in self._absentees[Cause.EXCUSED]]
-        movers += [mover for lease, _, mover in self._just_closed if self._cause(lease, now) is Cause.EXCUSED]
-        return [mover for mover in movers if mover.due > now - GATEWAY_SILENT_S and mover.heard > -math.inf]
+        parties = [party for _, party in self._absentees[Cause.EXCUSED]]
+        parties += [party for party in self._just_closed if self._cause(party, now) is Cause.EXCUSED]
+        return [
+            Mover(worker, earliest, heard + RECONNECT_S)
+            for party in parties
+            for _, _, worker, earliest, heard in party.members
+            if heard + RECONNECT_S > now - GATEWAY_SILENT_S and earliest > -math.inf
+        ]
 
     def has_any_in_transit(self, now: float) -> bool:
         return any(mover.due >= now for mover in self.movers(now))
 
-    def _cause(self, lease: int, now: float) -> Cause:
-        cause = self.closings[lease][1].cause
+    def _cause(self, party: _Party, now: float) -> Cause:
+        cause = party.closing.cause
         return Cause.EXCUSED if cause is Cause.OWN and now < self.excuse_until else cause
 
-    def _date_closings(self, now: float) -> set[int]:
-        """Returns the leases that have closed since the last review."""
-        closed, self._just_closed = self._just_closed, []
-        for lease, kind, mover in closed:
-            had, first = self.closings[lease]
-            closing = Closing(self._cause(lease, now), min(first.since, now), first.is_own, first.is_draining)
-            self.closings[lease] = had, closing
-            if closing.cause is Cause.EXCUSED:
+    def _date_closings(self, now: float) -> tuple[set[int], set[int]]:
+        """Returns the leases that have closed since the last review, and those of them that have a grace."""
+        parties, self._just_closed = self._just_closed, []
+        closed, in_grace = set[int](), set[int]()
+        for party in parties:
+            cause, kind, members = self._cause(party, now), party.kind, party.members
+            closing = replace(party.closing, cause=cause, since=min(party.closing.since, now))
+            least = math.inf if cause is Cause.DEATH else -math.inf  # one that has ended had all its tasks
+            closings = {lease: (max(had, least), closing) for lease, had, _, _, _ in members}
+            self.closings |= closings
+            self._forget_at.append((now + KEPT_S, list(closings)))
+            closed.update(closings)
+            in_grace.update(closings if cause in GRACED else ())
+            if cause is Cause.EXCUSED:
                 self.excused_since = max(self.excused_since, closing.since)
-            is_long_silent = closing.cause is Cause.SILENCE and mover.due < now - KEPT_S
-            if closing.cause in self.absent and not is_long_silent:
-                until = now + (RECONNECT_S if closing.cause is Cause.OWN else KEPT_S)
-                self._absentees[closing.cause].append(_Absentee(until, kind, mover))
-                self.absent[closing.cause][kind] += 1
-            self._forget_at.append((now + KEPT_S, lease))
-        for lease, kind, mover in closed if self.leavers.are_wanted else ():
-            self._note_leaver(self.closings[lease][1], kind, mover, now)
-        return {lease for lease, *_ in closed}
+            if cause is Cause.SILENCE:
+                party.members = [each for each in members if each[-1] + RECONNECT_S >= now - KEPT_S]
+            if cause in self.absent and party.members:
+                self._absentees[cause].append((now + (RECONNECT_S if cause is Cause.OWN else KEPT_S), party))
+                self.absent[cause][kind] += len(party.members)
+            for _, _, worker, _, heard in members if self.leavers.are_wanted else ():
+                self._note_leaver(closing, kind, worker, heard, now)
+        return closed, in_grace
 
-    def _note_leaver(self, closing: Closing, kind: Kind, mover: Mover, now: float) -> None:
+    def _note_leaver(self, closing: Closing, kind: Kind, worker: int, heard: float, now: float) -> None:
         """It is kept for twice the patience, whose clock may stand still meanwhile."""
         if closing.cause is Cause.DEATH or closing.is_draining:
-            self.leavers.discard(mover.worker, kind)
+            self.leavers.discard(worker, kind)
             return
         has_hung_up = closing.is_own and closing.cause is not Cause.EXCUSED
         kept_s = LONGEST_GRACE_S if has_hung_up else 2 * self.leavers.patience + KEPT_S
-        since = mover.due - RECONNECT_S if closing.cause is Cause.SILENCE else closing.since
-        self.leavers.add(mover.worker, kind, since, now + kept_s)
+        since = heard if closing.cause is Cause.SILENCE else closing.since
+        self.leavers.add(worker, kind, since, now + kept_s)
 
     def _forget_closings(self, now: float) -> None:
         self.leavers.tidy(now)
         while self._forget_at and self._forget_at[0][0] <= now:
-            del self.closings[self._forget_at.popleft()[1]]
+            for lease in self._forget_at.popleft()[1]:
+                del self.closings[lease]
         for cause, queue in self._absentees.items():
-            while queue and queue[0].until <= now:
-                counts, kind = self.absent[cause], queue.popleft().kind
-                counts[kind] -= 1
+            while queue and queue[0][0] <= now:
+                _, party = queue.popleft()
+                counts, kind = self.absent[cause], party.kind
+                counts[kind] -= len(party.members)
                 if not counts[kind]:
                     del counts[kind]
 

@@ -1,6 +1,7 @@
 """A gateway's workers, as columns indexed by connection number, and the ring in which they take turns."""
 
 import math
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import groupby, islice
@@ -45,6 +46,7 @@ class Roster:
     def __init__(self, size: int) -> None:
         self.top = 1  # no connection number from here up has been used
         self.hellos: dict[int, Hello] = {}
+        self.names = [""] * size  # theirs again, which a new leader is told all at once
         self.kinds: dict[int, Kind] = {}
         self.connection_of: dict[int, int] = {}  # by worker id
         self.zones = [""]
@@ -98,13 +100,15 @@ class Roster:
         workers, hellos = zip(*arrivals.values(), strict=True)
         self.hellos.update(zip(arrivals, hellos, strict=True))
         self.connection_of.update(zip(workers, arrivals, strict=True))
-        self.worker[connections] = workers
+        self.worker[connections] = array("Q", workers)
+        for connection, hello in zip(arrivals, hellos, strict=True):
+            self.names[connection] = hello.name
         by_kind: dict[Kind, list[int]] = defaultdict(list)
         numbers = iter(arrivals)
         for _, run in groupby(hellos, kind_of):
             alike = list(run)
             by_kind[Kind.of(alike[0])] += islice(numbers, len(alike))
-        self._place_in_zones(arrivals)
+        self._place_in_zones(arrivals, hellos)
         slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
         all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
         has_returned = np.array([hello.identity != b"" for hello in hellos])
@@ -134,18 +138,15 @@ class Roster:
         for kind, run in groupby(map(self.kinds.pop, numbers)):
             workers = len(list(run))
             for handler, version in kind.handlers:
-                self.versions[kind.team, handler] -= Counter({version: workers})
-                if not self.versions[kind.team, handler]:
+                versions = self.versions[kind.team, handler]
+                versions[version] -= workers
+                if not versions[version]:
+                    del versions[version]
+                if not versions:
                     del self.versions[kind.team, handler]
         self.benching.leave(connections)
         for column in self.worker, self.ready, self.live, self.unsure, self.unanswered:
             column[connections] = 0
-
-    def acknowledged(self, connections: Column) -> Column:
-        """Tasks are numbered as `given` counts them. Each worker has said that it has those up to this."""
-        given = self.given[connections]
-        last: Column = given - ((given - self.received[connections]) & 0xFFFF)
-        return last
 
     def busy_slots(self, connections: Column | slice) -> Column:
         busy: Column = (self.given[connections].astype("u2") - self.done[connections]).view("i2")
@@ -234,11 +235,11 @@ class Roster:
                 teams[team].benched.append((self.hellos[number].name, cause))
         census.teams = teams
 
-    def _place_in_zones(self, connections: Iterable[int]) -> None:
+    def _place_in_zones(self, connections: Iterable[int], hellos: Iterable[Hello]) -> None:
         """Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each."""
         by_zone: dict[str, list[int]] = defaultdict(list)
-        for connection in connections:
-            by_zone[self.hellos[connection].zone].append(connection)
+        for connection, hello in zip(connections, hellos, strict=True):
+            by_zone[hello.zone].append(connection)
         columns = {name: np.array(members) for name, members in by_zone.items()}
         for members in columns.values():
             self.zone[members] = 0

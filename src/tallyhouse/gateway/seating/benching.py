@@ -59,6 +59,7 @@ class _Card:
         self.causes: dict[int, str] = {}  # of the strike that benched each worker
         self.sits_out = np.zeros(size)  # rounds with deadlines up to this, as of the last review
         self.deadlines: list[float] = []  # the values in that column, but for 0
+        self._reviewed: set[int] = set()  # the workers that were benched then
 
     def strike(self, connections: Column, reach: float, cause: str, turn_at: float, now: float) -> None:
         """`turn_at` is when the workers had the turn that earned it, as far as that is known."""
@@ -84,12 +85,13 @@ class _Card:
 
     def review(self, free: Column, now: float) -> Column:
         """Returns the connections whose standing has changed."""
-        top = slice(len(free))
-        is_due_a_probe = free & (self.rests_until[top] <= now)
-        sits_out = _coarsen(np.where(is_due_a_probe, 0.0, self.reaches[top, 0]))
-        changed = true_at(sits_out != self.sits_out[top])
+        some = np.array(sorted(self._reviewed | self.causes.keys()), np.intp)
+        is_due_a_probe = free[some] & (self.rests_until[some] <= now)
+        sits_out = _coarsen(np.where(is_due_a_probe, 0.0, self.reaches[some, 0]))
+        changed: Column = some[sits_out != self.sits_out[some]]
+        self._reviewed = set(self.causes)
         if len(changed):
-            self.sits_out[top] = sits_out
+            self.sits_out[some] = sits_out
             self.deadlines = np.unique(sits_out[sits_out > 0]).tolist()
         return changed
 

@@ -22,8 +22,11 @@ static inline int to_holds(PyObject *object, Holds *holds) {
 static inline PyObject *kept_rows(Holds holds, const uint8_t *is_kept, size_t count) {
     PyObject *kept = PyByteArray_FromStringAndSize(NULL, HOLD_COLUMNS * count * sizeof(int64_t));
     int64_t *to = kept ? (int64_t *)PyByteArray_AS_STRING(kept) : NULL, *from = holds.workers;
-    for (size_t column = 0; kept && column < HOLD_COLUMNS; column++)
-        for (size_t row = 0; row < holds.count; row++, from++)
-            if (is_kept[row]) *to++ = *from;
+    for (size_t first = 0, size; kept && first < holds.count; first += size + 1, to += size) {
+        const uint8_t *gap = memchr(is_kept + first, 0, holds.count - first);
+        size = (gap ? (size_t)(gap - is_kept) : holds.count) - first;
+        for (size_t column = 0; column < HOLD_COLUMNS; column++)
+            memcpy(to + column * count, from + column * holds.count + first, size * sizeof *to);
+    }
     return kept;
 }
