@@ -209,6 +209,16 @@ def test_brought_seats_become_one_hold_each_in_their_rounds(case):
         )
 
 
+@pytest.mark.parametrize("rows_count", [100, 101])
+def test_a_seat_that_is_brought_twice_to_a_wide_round_is_one_hold(rows_count):
+    table, rows = Table(100), np.zeros(rows_count, RESULT)
+    table.column("lease")[:] = 1 << CONNECTION_BITS | np.arange(100)
+    rows["connection"] = rows["seat"] = np.arange(rows_count) * 7 % 100
+    brought = _dealing.note_brought(table, rows, np.ones(rows_count, bool), np.zeros(100, "i8"), 1.0, 10.0)
+    [(*_, zones)] = _dealing.sort_brought(brought, 0)
+    assert len(zones) == 100
+
+
 def test_what_is_not_a_table_or_is_past_a_column_is_refused():
     table, far = Table(2), np.array([70])
     with pytest.raises(ValueError, match="not a table"):

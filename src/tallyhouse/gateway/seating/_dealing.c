@@ -3,6 +3,8 @@
 #include "../../wire/mesh.h"
 #include "holds.h"
 
+#define SORTED_HOLDS 64 /* so few are always sorted, so that rounds which gain the same ones can be told */
+
 /* A hash table of counts by number, with room for `most`. An entry whose count is 0 is unused. */
 typedef struct { uint64_t number; size_t count; } Entry;
 typedef struct { Entry *entries; int bits; } Counts;
@@ -165,11 +167,20 @@ static PyObject *round_of(const Brought *brought, size_t count, int attempt) {
     return Py_BuildValue("KdOO", (unsigned long long)brought->key, due, rows, zones);
 }
 
-/* Sorts one round's, and leaves the last of each name. Returns how many that is. */
+static bool has_repeats(const Brought *brought, size_t count) {
+    uint8_t is_met[CONNECTIONS / 8] = {0};
+    for (size_t row = 0; row < count; row++) {
+        uint16_t at = connection_of(brought[row].lease);
+        if (is_met[at / 8] >> at % 8 & 1) return true;
+        is_met[at / 8] |= 1 << at % 8;
+    }
+    return false;
+}
+
+/* Leaves the last of each name among one round's. Returns how many that is. */
 static size_t drop_repeats(Brought *brought, size_t count) {
-    size_t kept = 1;
-    while (kept < count && name_of(&brought[kept - 1]) < name_of(&brought[kept])) kept++;
-    if (kept == count) return count;
+    size_t kept;
+    if (count > SORTED_HOLDS && !has_repeats(brought, count)) return count;
     qsort(brought, count, sizeof *brought, compare_brought);
     for (size_t row = kept = 0; row < count; row++)
         if (row + 1 == count || name_of(&brought[row + 1]) != name_of(&brought[row])) brought[kept++] = brought[row];

@@ -7,8 +7,9 @@ Some worker of a **wide** round falls silent or comes back at nearly every tick,
 cost most just when the gateway has least to spare. So only its unanswered seats make news:
 
     a return    is told at once, if the leader had been told of the silence
-    a loss      is told at once if the round may soon close. Until then a silent worker is **spared** in any
-                description that has another cause, or its return would call for the next, and so on.
+    a loss      is told at once if the round may soon close, though not within a tenth of a second of the
+                last, unless a two-hundredth of the workers have changed. Until then a silent worker is
+                **spared** in any description with another cause, or its return would call for the next.
     the rest    is told once a quarter of the workers have changed, or after a second. A round that may soon
                 close, and awaits some worker, waits a quarter of that.
 
@@ -35,8 +36,8 @@ GATHER_WORKER_S = 0.0001  # and for each worker
 WIDE_SEATS = 200  # in a round, going by the numbers of those that are here,
 WIDE_HOLDS = 32  # which must be this many
 SOON_S = 0.05  # before a wide round may close
-FAR_SHARE = 0.25  # of the workers
-FAR_GATHERS = 4
+NEAR_SHARE, FAR_SHARE = 0.005, 0.25  # of the workers
+NEAR_GATHERS, FAR_GATHERS = 0.4, 4
 REFILE_S = 1.0  # at most, between looks at whether a wide round has sealed
 SEARCHED_HOLDS = 100_000  # for losses, in one step
 
@@ -144,17 +145,18 @@ class News:
                 break
             if round_.is_wide and (round_.changes_told < count or round_.has_untold_failure):
                 _tell_all(round_)
-        self._search_near(now - gather_s)
+        self._search_near(gather_s, now)
 
-    def _search_near(self, gathered_since: float) -> None:
+    def _search_near(self, gather_s: float, now: float) -> None:
         """They take turns."""
         near, count, table, left = self._near, self._count, self._roster.table, SEARCHED_HOLDS
+        changes, at = count - NEAR_SHARE * len(self._roster.hellos), now - NEAR_GATHERS * gather_s
         for round_, searched in list(near.items()):
             if not round_.is_wide:
                 del near[round_]
-            elif round_.changes_told == count:
+            elif round_.changes_told == count or (round_.changes_told > changes and round_.described_at > at):
                 continue
-            elif round_.awaited and round_.described_at <= gathered_since:
+            elif round_.awaited and round_.described_at <= now - gather_s:
                 _tell_all(round_)
             elif searched < count and left > 0:
                 del near[round_]
