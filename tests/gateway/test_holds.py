@@ -209,14 +209,20 @@ def test_brought_seats_become_one_hold_each_in_their_rounds(case):
         )
 
 
-@pytest.mark.parametrize("rows_count", [100, 101])
-def test_a_seat_that_is_brought_twice_to_a_wide_round_is_one_hold(rows_count):
-    table, rows = Table(100), np.zeros(rows_count, RESULT)
+@pytest.mark.parametrize(("rounds", "seats"), [(2, 1), (2, 2), (3000, 1)])
+def test_a_seat_that_is_brought_twice_is_one_hold_however_wide_or_many_the_rounds(rounds, seats):
+    table, rows, random = Table(100), np.zeros(5000, RESULT), np.random.default_rng(0)
     table.column("lease")[:] = 1 << CONNECTION_BITS | np.arange(100)
-    rows["connection"] = rows["seat"] = np.arange(rows_count) * 7 % 100
-    brought = _dealing.note_brought(table, rows, np.ones(rows_count, bool), np.zeros(100, "i8"), 1.0, 10.0)
-    [(*_, zones)] = _dealing.sort_brought(brought, 0)
-    assert len(zones) == 100
+    for name, top in ("key", rounds), ("seat", seats), ("connection", 100), ("worker", 1 << 60):
+        rows[name] = random.integers(0, top, len(rows))
+    brought = _dealing.note_brought(table, rows, np.ones(len(rows), bool), np.zeros(100, "i8"), 1.0, 10.0)
+    found = [
+        (key, worker)
+        for key, _, holds, zones in _dealing.sort_brought(brought, 0)
+        for worker in np.frombuffer(holds, "i8", len(zones)).tolist()
+    ]
+    last = {(key, seat, at): (key, worker) for key, worker, _, seat, _, at in rows.tolist()}
+    assert sorted(found) == sorted(last.values())
 
 
 def test_what_is_not_a_table_or_is_past_a_column_is_refused():

@@ -167,20 +167,26 @@ static PyObject *round_of(const Brought *brought, size_t count, int attempt) {
     return Py_BuildValue("KdOO", (unsigned long long)brought->key, due, rows, zones);
 }
 
-static bool has_repeats(const Brought *brought, size_t count) {
+/* Leaves the last record of each connection, unless one has two seats. Returns whether none has. */
+static bool drop_plain_repeats(Brought *brought, size_t *count) {
     uint8_t is_met[CONNECTIONS / 8] = {0};
-    for (size_t row = 0; row < count; row++) {
+    static uint32_t places[CONNECTIONS]; /* of those that have been met */
+    size_t kept = 0;
+    bool is_plain = true;
+    for (size_t row = 0; row < *count; row++) {
         uint16_t at = connection_of(brought[row].lease);
-        if (is_met[at / 8] >> at % 8 & 1) return true;
+        bool was_met = is_met[at / 8] >> at % 8 & 1;
+        if (!was_met || brought[places[at]].seat != brought[row].seat) places[at] = kept++, is_plain &= !was_met;
         is_met[at / 8] |= 1 << at % 8;
+        brought[places[at]] = brought[row];
     }
-    return false;
+    return *count = kept, is_plain;
 }
 
 /* Leaves the last of each name among one round's. Returns how many that is. */
 static size_t drop_repeats(Brought *brought, size_t count) {
     size_t kept;
-    if (count > SORTED_HOLDS && !has_repeats(brought, count)) return count;
+    if (count > SORTED_HOLDS && drop_plain_repeats(brought, &count)) return count;
     qsort(brought, count, sizeof *brought, compare_brought);
     for (size_t row = kept = 0; row < count; row++)
         if (row + 1 == count || name_of(&brought[row + 1]) != name_of(&brought[row])) brought[kept++] = brought[row];
@@ -193,11 +199,14 @@ static PyObject *sort_brought(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*b", &given, &attempt)) return NULL;
     size_t count = COUNT(given, Brought), end = 0;
     BUFFER(memory); BUFFER(met); BUFFER(copy);
-    Counts sizes = new_counts(&memory, count);
+    Counts sizes = {0};
     Brought *all = given.buf, *sorted = (Brought *)reserve(&copy, given.len);
-    for (size_t row = 0; row < count; row++) {
-        Entry *round = entry_of(sizes, all[row].key);
-        if (!round->count++) append(&met, &round, sizeof round);
+    for (size_t most = 1024, row = 0; row < count; most *= 16) { /* there are seldom many rounds */
+        sizes = new_counts(&memory, Py_MIN(most, count));
+        for (row = met.size = 0; row < count && met.size < most * sizeof(Entry *); row++) {
+            Entry *round = entry_of(sizes, all[row].key);
+            if (!round->count++) append(&met, &round, sizeof round);
+        }
     }
     Entry **rounds = (Entry **)met.data;
     for (size_t at = 0; at < met.size / sizeof *rounds; at++) { /* each count becomes the place of the next row, from 1 */
