@@ -79,6 +79,17 @@ def test_a_timeout_answers_every_input_that_was_taken_and_spares_other_drivers(j
         other.result(0.1, ordered=False)
 
 
+def test_a_timeout_ends_a_map_behind_another_drivers_backlog(job):
+    for number in range(80):
+        job.submit(HUNG, key=f"other {number}")
+    answers = list(job.map({"a": 1, "b": 2}, timeout=0.5))
+    assert [(each.key, each.cancelled, each.contributors()) for each in answers] == [
+        ("a", True, []),
+        ("b", True, []),
+    ]
+    assert job.info().opened < 80 and not job.info().sealed
+
+
 def test_a_timeout_ends_a_map_that_has_no_workers_and_an_idle_source(shared, crew):
     async def idle():
         yield "a", 1

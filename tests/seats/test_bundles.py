@@ -181,14 +181,22 @@ def test_an_overloaded_leader_still_admits_rounds_in_bulk(monkeypatch):
 def test_a_snapshot_copies_only_unread_rounds_and_lets_each_go_once_it_is_read():
     bench, workers = with_rounds(10)
     machine = bench.shards[1].machine
-    frozen = machine.jobs.originals.freeze(machine.rounds, machine.sheets)
-    reading = frozen.read()
+    frozen = machine.jobs.originals.freeze(machine)
+    reading = frozen.read(frozen.keys())
     for _ in range(4):
         next(reading)
     submit(bench, range(11, 21))
     answer(bench, workers)
     assert len(bench.seals) == 20 and len(frozen._kept) == 6
-    assert not next(reading)[0].sealed and len(frozen._kept) == len(frozen.rounds) == 5
+    assert not next(reading)[0].sealed and len(frozen._kept) == 5
+    bench.run(5)
+    assert not machine.rounds and [round_.number for round_, *_ in reading if not round_.sealed] == [
+        6,
+        7,
+        8,
+        9,
+        10,
+    ]
 
 
 @pytest.mark.parametrize(("backlog_s", "sheds"), [(2.5, False), (6, True)])

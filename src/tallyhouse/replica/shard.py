@@ -18,6 +18,7 @@ from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
 from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import listed_name, sees_job
+from tallyhouse.replica import withdrawn
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.crowding import Crowding
@@ -248,8 +249,7 @@ class ShardApp(App):
             case CreateJob():
                 return await self._create(call)
             case ChangeJob():
-                async with self._turns.changing(call):
-                    return await self._change(call)
+                return await self._change_fully(call)
             case ConfirmUnlisted():
                 await self._commit([call])
                 return None
@@ -320,6 +320,17 @@ class ShardApp(App):
         if call.job not in self.service.machine.jobs:
             self._leader().check_room(call.job, call.spec)
         return await self._log([call])
+
+    async def _change_fully(self, call: ChangeJob) -> JobInfo:
+        """Stopping rounds can take further entries."""
+        async with self._turns.changing(call):
+            info = await self._change(call)
+        jobs, cluster = self.service.machine.jobs, self.replica.config.cluster
+        while any(stop.job == call.job for stop in jobs.stops):
+            await self._barrier()
+        if call.cancel and call.running and call.owner:
+            await withdrawn.seal_early(cluster, self.service, self.archive, self._commit, jobs.find(call.job))
+        return info
 
     async def _change(self, call: ChangeJob) -> JobInfo:
         """`call.spec` may hold anything, so it is logged only as valid settings of a job that exists."""

@@ -32,6 +32,7 @@ def in_bursts(monkeypatch):
     for least in "rounds.leading.closing.stencil.LEAST_SEALS", "rounds.replicated.bulk.openings.LEAST_ROUNDS":
         monkeypatch.setattr(f"tallyhouse.{least}", 2)
     monkeypatch.setattr("tallyhouse.storage.history_packs.LEAST_RECORDS", 2)
+    monkeypatch.setattr("tallyhouse.rounds.replicated.cancels.ENTRY_STOPS", 3)
 
 
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=pytest.mark.slow) for seed in range(4, 40)])

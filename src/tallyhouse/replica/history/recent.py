@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from tallyhouse import limits
 from tallyhouse.rounds.replicated import records
-from tallyhouse.wire.history import Record
+from tallyhouse.wire.history import DROP, Record
 
 MOST_SEALS = 32_768
 MOST_BYTES = 32 * limits.MIB
@@ -18,11 +18,13 @@ class RecentSeals:
         self._bytes = 0
 
     def add(self, new: list[Record]) -> None:
-        """They are forgotten together too."""
+        """They are forgotten together too, unless one gets a drop order, which only history can judge."""
         if seals := {each.key: each for each in new if each.key[4:5] == b"s"}:
             self._added.append((seals, size := sum([len(each.body) for each in seals.values()])))
             self._seals |= seals
             self._bytes += size
+        for order in [each for each in new if not each.body and each.key.startswith(DROP)]:
+            self._seals.pop(order.key[len(DROP) :], None)
         while len(self._seals) > MOST_SEALS or self._bytes > MOST_BYTES:
             seals, size = self._added.popleft()
             self._bytes -= size

@@ -52,10 +52,16 @@ class Commands(deque[tuple[Command, Reply]]):
         return replies
 
 
+def input_bytes(command: Command) -> int:
+    if isinstance(command, NewKeys):
+        return sum(map(len, command.inputs))
+    return len(command.call.input) if isinstance(command, CheckedSubmit) else 0
+
+
 def _size_of(command: Command) -> int:
     """Roughly, in an entry."""
     if isinstance(command, CheckedSubmit) and not (command.earlier or command.call.meta):
         return len(command.call.input) + len(command.call.key or "") + SUBMIT_BYTES
     if isinstance(command, NewKeys):
-        return sum(map(len, command.inputs)) + KEY_WEIGHT * len(command.keys)
+        return input_bytes(command) + KEY_WEIGHT * len(command.keys)
     return len(encode(command))

@@ -1,20 +1,45 @@
-"""Which runs own an input, and so may cancel it, and which open rounds a cancel stops."""
+"""Which runs own an input, and so may cancel it, and which open rounds a cancel stops.
 
+A job can have more open rounds than one entry has time for. A cancel or a delete then goes on through them in
+the next entries, and its caller is answered once it has finished.
+"""
+
+import math
+from itertools import islice
 from typing import TYPE_CHECKING
 
+from msgspec import Struct
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tallyhouse.model._packing import pack
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.outcome import Code
+from tallyhouse.model.seal import Detail, KeptValues, Trail
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import SealWithdrawn
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
+from tallyhouse.wire import bitmaps
 from tallyhouse.wire.calls import ChangeJob, Submit
+from tallyhouse.wire.history import DROP
 from tallyhouse.wire.mesh import round_key
 
 if TYPE_CHECKING:
     from tallyhouse.rounds.replicated.jobs import Jobs
 
-PASS_TIMES = 16  # as long that it takes to find a job's next open round as to pass over any
+ENTRY_STOPS = 4096  # open rounds that one cancel goes through in an entry
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
+
+
+class Stop(Struct, array_like=True):
+    """What is left of a cancel or a delete."""
+
+    job: int
+    until: int
+    refusal: int  # for the further results of the rounds that it stops
+    keys: list[str] | None = None
+    owner: bytes = b""
+    after: int = 0  # the last round that it has been through
 
 
 def owners_with(asked: Queued, call: Submit) -> tuple[bytes, ...]:
@@ -33,35 +58,74 @@ def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
 
 
 def disowned(asked: Queued, owner: bytes) -> Queued:
+    if owner not in asked.owners:
+        return asked
     return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
-def open_rounds_of(jobs: "Jobs", job: Job, until: int | None = None) -> list[Round]:
-    """If they are many of the shard's, one pass over all is the quicker."""
-    if job.open_count * PASS_TIMES < len(jobs.open):
-        return list(jobs.open_rounds(job, until))
-    low = round_key(job.id, 0)
-    high = low + min(job.opened, job.opened if until is None else until)
-    return [round_ for key, round_ in dict.items(jobs.open) if low < key <= high]
-
-
 def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob) -> None:
-    keys = None if isinstance(call.cancel, bool) else set(call.cancel)
-    chosen = open_rounds_of(jobs, job, call.until)
-    chosen = chosen if keys is None else [each for each in chosen if each.asked.key in keys]
-    if call.owner:
-        shared = [each for each in chosen if each.asked.owners != (call.owner,)]
-        chosen = [each for each in chosen if each.asked.owners == (call.owner,)]
-        jobs.originals.keep([each.key for each in shared])
-        for round_ in shared:
-            round_.asked = disowned(round_.asked, call.owner)
-    stop(jobs, chosen, Code.LATE_REFUSED)
+    keys = None if isinstance(call.cancel, bool) else call.cancel
+    until = job.opened if call.until is None else min(call.until, job.opened)
+    stop = Stop(job.id, until, Code.LATE_REFUSED.value, keys, call.owner)
+    if keys and job.open_count > ENTRY_STOPS and (rounds := _only_rounds(jobs, job, keys)) is not None:
+        _stop(jobs, stop, [each for each in rounds if each.number <= until])
+    else:
+        go_on(jobs, stop)
 
 
-def stop(jobs: "Jobs", rounds: list[Round], refusal: Code) -> None:
+def stop_all(jobs: "Jobs", job: Job) -> None:
+    go_on(jobs, Stop(job.id, job.opened, Code.JOB_CLOSED.value))
+
+
+def go_on(jobs: "Jobs", stop: Stop) -> None:
+    """With its next rounds. If there may be more, it waits for its turn in `jobs.stops`."""
+    job, most = jobs.get(stop.job), ENTRY_STOPS if jobs.format > 5 else None
+    rounds = list(islice(jobs.open_rounds(job, stop.until, stop.after), most)) if job else []
+    if len(rounds) == most:
+        jobs.stops.append(replace(stop, after=rounds[-1].number))
+    keys = None if stop.keys is None else set(stop.keys)
+    _stop(jobs, stop, [each for each in rounds if keys is None or each.asked.key in keys])
+
+
+def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn) -> int:
+    """Nobody knows when a reader in order will come to these, so they expire only after `pass_withdrawn`."""
+    job = jobs.find(command.job)
+    seals = [seal for seal in command.seals if job.opened < seal.round <= job.submitted]
+    for seal in (each for each in seals if not job.has_settled(each.round)):
+        detail = Detail(pack(b""))
+        if seal.values_hash:
+            unoffered = bitmaps.pack(bitmaps.every(seal.fanout))
+            detail.values, detail.trail = KeptValues(b"", b"", []), Trail(labels={"unoffered": unoffered})
+        jobs.store(records.seal_key(job.id, seal.round), encode(seal), math.inf)
+        jobs.store(records.detail_key(job.id, seal.round), encode(detail), math.inf)
+        job.early.extend(bytes(max(0, seal.round - job.sealed - len(job.early))))
+        job.early[seal.round - job.sealed - 1] = 1
+    return len(seals)
+
+
+def pass_withdrawn(jobs: "Jobs", job: Job, clock: float) -> None:
+    """The job's last opening has come to one of those."""
+    job.withdrawn += 1
+    for key_of in (records.seal_key, records.detail_key) if (keep_s := job.spec.keep or 0.0) else ():
+        jobs.store(DROP + key_of(job.id, job.opened), b"", max(clock, job.latest_due) + keep_s)
+
+
+def _only_rounds(jobs: "Jobs", job: Job, keys: list[str]) -> list[Round] | None:
+    """The open rounds of these keys, or None if one of them may have another than its latest."""
+    labels = records.key_labels(keys)
+    numbers = sorted({job.labels[label][0] for label in labels if label in job.labels})
+    rounds = list(filter(None, (jobs.open.get(round_key(job.id, number)) for number in numbers)))
+    inputs = [each.asked for each in rounds] + [job.queued(n) for n in numbers if n > job.opened]
+    may_have_more = any(asked.earlier for asked in inputs) or not job.early_labels.keys().isdisjoint(labels)
+    return None if may_have_more or jobs.format < 6 else rounds
+
+
+def _stop(jobs: "Jobs", stop: Stop, rounds: list[Round]) -> None:
     """The leader then seals each with what it holds."""
-    keys, code = [round_.key for round_ in rounds], refusal.value
-    jobs.originals.keep(keys)
-    jobs.stopped += keys
+    jobs.originals.keep([round_.key for round_ in rounds])
     for round_ in rounds:
-        round_.stopped_with = code
+        if stop.owner and round_.asked.owners != (stop.owner,):
+            round_.asked = disowned(round_.asked, stop.owner)
+        else:
+            round_.stopped_with = stop.refusal
+            jobs.stopped.append(round_.key)

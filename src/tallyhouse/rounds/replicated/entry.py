@@ -83,7 +83,24 @@ class Unspool(Struct, tag=True):
     inputs: list[Queued]
 
 
-Command = CreateJob | CheckedSubmit | ChangeJob | Reuse | Answered | ConfirmUnlisted | Unspool | NewKeys
+class SealWithdrawn(Struct, tag=True):
+    """Settles withdrawn inputs that are still queued: see replica/withdrawn.py."""
+
+    job: int
+    seals: list[SealRecord]
+
+
+Command = (
+    CreateJob
+    | CheckedSubmit
+    | ChangeJob
+    | Reuse
+    | Answered
+    | ConfirmUnlisted
+    | Unspool
+    | NewKeys
+    | SealWithdrawn
+)
 
 
 class Alike(Struct, array_like=True):

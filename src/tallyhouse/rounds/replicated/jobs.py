@@ -16,17 +16,10 @@ from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded
 from tallyhouse.model.audit import AuditLog
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.notes import checked_meta
-from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import hash_of_input, short_hash
 from tallyhouse.model.teams import listed_name
 from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.cancels import (
-    disowned,
-    open_rounds_of,
-    owners_with,
-    stop,
-    stop_chosen,
-)
+from tallyhouse.rounds.replicated.cancels import Stop, disowned, owners_with, stop_all, stop_chosen
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
 from tallyhouse.rounds.replicated.originals import Originals
@@ -60,6 +53,7 @@ class Jobs(dict[int, Job]):
         self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
         self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
         self.stopped: list[int] = []  # the open rounds that the last entry's cancels and deletes stopped
+        self.stops: list[Stop] = []  # those of them that have rounds left to go through
         self.audit = AuditLog([])
 
     def find(self, job_id: int) -> Job:
@@ -68,9 +62,9 @@ class Jobs(dict[int, Job]):
             raise NotFound(NO_SUCH_JOB)
         return job
 
-    def open_rounds(self, job: Job, until: int | None = None) -> Iterator[Round]:
+    def open_rounds(self, job: Job, until: int | None = None, after: int = 0) -> Iterator[Round]:
         """Those that settle before they are reached are left out."""
-        number, last = 0, job.opened if until is None else min(until, job.opened)
+        number, last = after, job.opened if until is None else min(until, job.opened)
         while (number := job.next_unsettled(max(number, job.sealed))) <= last:
             yield self.open[round_key(job.id, number)]
 
@@ -274,7 +268,7 @@ class Jobs(dict[int, Job]):
         if call.cancel and call.running:
             stop_chosen(self, job, call)
         if call.state == "deleted" and self.format > 4:
-            stop(self, open_rounds_of(self, job), Code.JOB_CLOSED)
+            stop_all(self, job)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:
             self._drop_inputs(job, clock, rounds, job.to_reopen)
             job.state = "running"

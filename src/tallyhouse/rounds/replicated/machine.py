@@ -28,7 +28,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds import abridging
-from tallyhouse.rounds.replicated import _sheet, notes, pages, records, trails
+from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
 from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
     Answered,
@@ -38,6 +38,7 @@ from tallyhouse.rounds.replicated.entry import (
     NewKeys,
     Open,
     Reuse,
+    SealWithdrawn,
     Skip,
     Unspool,
 )
@@ -72,6 +73,7 @@ class Machine:
         self.rounds: dict[int, Round] = {}
         self.open = self.jobs.open
         self.open_specs = OpenSpecs()
+        self.openings = 0  # so far, each of one job's next rounds
         self.trailed: dict[int, Round] = {}  # the open rounds that keep their values
         self.just_opened: list[Round] = []  # by the last entry
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
@@ -154,6 +156,8 @@ class Machine:
         if entry.seals:
             abridging.derive(entry, self.open, self.sheets)
             self._settling.record(entry)
+        if self.jobs.stops:
+            cancels.go_on(self.jobs, self.jobs.stops.pop(0))
         for skip in entry.skips:
             self._skip(skip)
         for opening, alike in itertools.groupby(entry.opens):
@@ -262,7 +266,7 @@ class Machine:
         times = started, spec.deadline, started + spec.deadline + spec.late_window
         job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
-        inputs = self.jobs.next_inputs(job, count)
+        inputs, before = self.jobs.next_inputs(job, count), len(self.just_opened)
         if version > 4 and openings.are_plain(job, inputs):
             new = {each.key: each for each in openings.plain_rounds(job, inputs, opening, self.stood_still)}
             self.rounds |= new
@@ -274,7 +278,9 @@ class Machine:
             job.opened, job.awaits_workers, alike, inputs = job.opened + count, False, count, []
         for asked in inputs:
             job.opened += 1
-            if job.early and job.has_settled(job.opened):  # before the backup that the job was restored from
+            if job.early and job.has_settled(job.opened):  # before a backup, or as it was withdrawn
+                if asked.key is not None:
+                    cancels.pass_withdrawn(self.jobs, job, self.clock)
                 self.jobs.release(job.id, asked)
                 job.settle(job.opened)
                 continue
@@ -301,6 +307,9 @@ class Machine:
                 alike += 1
             else:
                 self.admit(round_, Image(), bytes(own.fanout * SEAT_OUTCOME.itemsize))
+        self.openings += 1
+        for round_ in self.just_opened[before:]:
+            round_.opening = self.openings
         self._count(job.id, spec, alike, are_sealed=False)
         if version > 4:
             job.latest_due = max(job.latest_due, started + spec.deadline)
@@ -343,6 +352,8 @@ class Machine:
                 return self.jobs.reuse(command, self.clock)
             if isinstance(command, Unspool):
                 return self.jobs.spools.take(self.jobs, command, self.clock)
+            if isinstance(command, SealWithdrawn):
+                return cancels.seal_withdrawn(self.jobs, command)
             if isinstance(command, Answered):
                 return self.jobs.answered(command)
             if isinstance(command, ConfirmUnlisted):
@@ -378,6 +389,7 @@ class Machine:
         while retiring and retiring[0][0] < clock:
             key = heapq.heappop(retiring)[1]
             keys += self.retiring_runs.pop(key, [key])
+        self.jobs.originals.keep(keys)
         for job_id, theirs in itertools.groupby(keys, job_of):
             self._retire(self.jobs[job_id], theirs)
 

@@ -65,7 +65,7 @@ def put_back(job: Job, inputs: dict[int, bytes], blocks: Collection[range] = ())
     if (count < len(job.queue) or spooled < len(job.spool)) and job.spec.every is None:
         job.closing = False  # the close came later still
     job.spool.keep_first(spooled)
-    del job.queue[count:], job.early[count:]
+    del job.queue[count:], job.early[count + len(job.spool) :]
     job.early_labels = {label: n for label, n in job.early_labels.items() if job.has_settled(n)}
     job.had_opened = min(job.had_opened, job.sealed + count)
     job.labels = job.labels_for(enumerate(job.queue, job.sealed + 1))

@@ -13,6 +13,7 @@ import mmap
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from itertools import chain, islice
+from operator import attrgetter
 from typing import Any, TypeVar
 
 import zstandard
@@ -25,11 +26,12 @@ from tallyhouse.aggregates import Aggregate
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.replicated.cancels import Stop
 from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.jobs import with_hash
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.originals import Frozen
+from tallyhouse.rounds.replicated.originals import Original
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
@@ -83,6 +85,8 @@ class _Live(Struct, array_like=True):
     key_hash: int = 0
     audit: list[AuditEvent] = []
     retiring_runs: dict[int, list[int]] = {}
+    stops: list[Stop] = []
+    openings: int | None = None  # without it, rounds are stored in the order of opening
 
 
 class _Body(Struct, array_like=True):
@@ -111,10 +115,11 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
     live, specs = encode(_without_parts(machine)), _specs_of(jobs, [])
     queues = [[Queued(job.input or b"", None, b""), *job.queue] for job in jobs]
     labels = [job.labels.copy() for job in jobs]
-    frozen = machine.jobs.originals.freeze(machine.rounds, machine.sheets)
+    frozen = machine.jobs.originals.freeze(machine)
 
     def finish() -> memoryview:
-        used = {id(round_.spec): round_.spec for round_ in frozen.rounds}
+        keys = frozen.keys()
+        used = {id(spec): spec for spec in map(frozen.spec_of, keys)}
         definitions = _pack([*specs, *used.values()])
         places = dict(zip(used, definitions.uses[len(specs) :], strict=True))
         body: tuple[Any, ...] = (
@@ -123,7 +128,7 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
             [len(queue) - 1 for queue in queues],
             _in_pieces(((queued, queued.size) for queue in queues for queued in queue), rest),
             replace(definitions, uses=definitions.uses[: len(specs)]),
-            _in_pieces(_parts(frozen, places), rest),
+            _in_pieces(_parts(frozen.read(keys), places), rest),
             _in_pieces(_labels(labels), rest),
         )
         out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)  # as freeing `bytes` would take 80 ms at 320 MiB
@@ -138,12 +143,12 @@ def _labels(labels: list[dict[bytes, tuple[int, bytes]]]) -> Iterator[tuple[Any,
     return (((at, label, own.pop(label)), 0) for at, own in enumerate(labels) for label in list(own))
 
 
-def _parts(frozen: Frozen, places: dict[int, int]) -> Iterator[tuple[Any, int]]:
+def _parts(rounds: Iterable[Original], places: dict[int, Any]) -> Iterator[tuple[Any, int]]:
     """Each `_Part`, with its size."""
-    for round_, image, cells in frozen.read():
+    for round_, image, cells in rounds:
         runs, size = image.accepted_runs, len(cells) + round_.asked.size
-        first = runs[:PIECE_BYTES]
-        yield (first, replace(round_, spec=places[id(round_.spec)]), image.others, cells), size + len(first)
+        first, round_.spec = runs[:PIECE_BYTES], places[id(round_.spec)]
+        yield (first, round_, image.others, cells), size + len(first)
         for at in range(PIECE_BYTES, len(runs), PIECE_BYTES):
             yield (runs[at : at + PIECE_BYTES],), PIECE_BYTES
 
@@ -209,6 +214,11 @@ def restore(data: bytes | memoryview) -> Machine:
             with_hash(round_.asked)
         machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
     _admit_parts(machine, body.rounds, specs)
+    machine.jobs.stops, machine.openings = live.stops, live.openings or 0
+    for place, round_ in enumerate(machine.open.values() if live.openings is None else ()):
+        round_.opening = round_.opening or place - len(machine.open)
+    for round_ in sorted(machine.open.values(), key=attrgetter("opening")):
+        machine.open.move_to_end(round_.key)
     machine.jobs.recount()
     return machine
 
@@ -274,6 +284,8 @@ def _without_parts(machine: Machine) -> _Live:
         machine.key_hash,
         machine.jobs.audit.events,
         machine.retiring_runs,
+        machine.jobs.stops,
+        machine.openings,
     )
 
 

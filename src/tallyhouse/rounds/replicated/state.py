@@ -352,6 +352,7 @@ class Round(Struct, array_like=True, gc=False):
     is_whole: bool = False  # its seats were all fresh at its seal, and its detail says so
     trail: Trail | None = None  # until its seal, if it keeps its values
     most_seats: int = 0  # of all its waves. The fan-out in its `spec` is that of those offered so far.
+    opening: int = 0  # orders it among the shard's rounds, with its key
 
     @property
     def next_fanout(self) -> int:

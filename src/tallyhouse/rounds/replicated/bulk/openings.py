@@ -19,7 +19,7 @@ def are_plain(job: Job, inputs: list[Queued]) -> bool:
     return (
         kinds == {(False, inputs[0].version)}
         and not job.unreported_skips
-        and job.sealed + len(job.early) <= job.opened
+        and job.early.find(1, job.opened - job.sealed, job.opened - job.sealed + len(inputs)) < 0
         and max([len(asked.input) for asked in inputs]) * spec.fanout <= limits.FANNED_INPUT_BYTES
     )
 

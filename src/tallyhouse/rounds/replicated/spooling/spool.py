@@ -71,6 +71,10 @@ class Spool(Struct, array_like=True):
         index = self._row(number)[3]
         return None if index == WITHDRAWN else _terms_decoder.decode(self.terms[index])
 
+    def last_withdrawn(self, count: int) -> list[int]:
+        places = np.flatnonzero(self._table["terms"] == WITHDRAWN)[-count:]
+        return [self.first + place for place in places.tolist()]
+
     def bytes_of(self, number: int) -> int:
         _, units, _, index = self._row(number)
         return 0 if index == WITHDRAWN else units * UNIT_BYTES
