@@ -17,7 +17,7 @@ import tallyhouse as th
 from tallyhouse.client import connection
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import NodeInfo
-from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live, NewLeader
+from tallyhouse.wire.api import BUSY_BEAT_S, ApiCall, ClusterInfo, DescribeCluster, Live, NewLeader, Stalling
 from tallyhouse.wire.transport.link import Handler, dial, listen
 from tests.wire.test_cut_links import DROP_ALL, SO_ATTACH_FILTER
 
@@ -145,6 +145,16 @@ async def test_a_front_that_was_only_slow_makes_the_client_more_patient():
         async with asyncio.timeout(5):
             while not client._connected._lenience_s:
                 await asyncio.sleep(0.01)
+
+
+@in_loop
+async def test_calls_stay_for_longer_with_a_front_that_has_said_that_it_keeps_stalling():
+    async with fronts() as (profile, made), th.aio.connect(profile) as client:
+        first = made[await settled(client)]
+        first.mode, first.delay, began = "silent", 60, monotonic()
+        first.links[0].send(Stalling(0.5))
+        assert await answerer(client) != first.name
+        assert monotonic() - began > 0.5
 
 
 @in_loop

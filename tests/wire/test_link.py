@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 import socket
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from tallyhouse.errors import Overloaded, Unavailable
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import ReadClock
-from tallyhouse.wire.transport.link import NUDGE_S, Greeting, Handler, Link, dial, listen
+from tallyhouse.wire.transport.link import NUDGE_S, SLICE_CALLS, Greeting, Handler, Link, dial, listen
 
 
 class Echo(Handler):
@@ -25,13 +26,37 @@ def test_the_calls_of_one_turn_share_a_write_and_so_do_their_replies():
             link.data_received = lambda data: reads.append(data) or received(data)
             writes, write = [], link._transport.write
             link._transport.write = lambda data: writes.append(data) or write(data)
-            assert await asyncio.gather(*(link.call(n, int) for n in range(100))) == list(range(100))
+            numbers = list(range(SLICE_CALLS))
+            assert await asyncio.gather(*(link.call(n, int) for n in numbers)) == numbers
             assert len(writes) == len(reads) == 1
             link.send(0)
             assert len(writes) == 2  # a notice does not wait
             link.close()
 
     asyncio.run(run())
+
+
+def test_a_burst_of_calls_is_answered_in_order_with_turns_of_the_loop_between(monkeypatch):
+    monkeypatch.setattr("tallyhouse.wire.transport.link.BURST_S", 1e9)
+    begun, at_turns = [], [0]
+
+    class Noting(Echo):
+        async def answer(self, link, call):
+            begun.append(call)
+            return call
+
+    async def run():
+        with contextlib.closing(await listen(("127.0.0.1", 0), None, Noting())) as server:
+            link = await dial(server.sockets[0].getsockname(), None, Greeting(token=""), Handler())
+            calls = asyncio.gather(*(link.call(n, int) for n in range(1000)))
+            while not calls.done():
+                await asyncio.sleep(0)
+                at_turns.append(len(begun))
+            link.close()
+
+    asyncio.run(run())
+    assert begun == list(range(1000))
+    assert max(after - before for before, after in itertools.pairwise(at_turns)) <= 2 * SLICE_CALLS
 
 
 @pytest.mark.parametrize(("resent", "error"), [(False, Overloaded), (True, Unavailable)])

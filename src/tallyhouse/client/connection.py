@@ -28,6 +28,7 @@ from tallyhouse.wire.api import (
     DescribeCluster,
     Forward,
     NewLeader,
+    Stalling,
 )
 from tallyhouse.wire.calls import Call
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial
@@ -113,7 +114,7 @@ class Connection(Handler):
     Behind a load balancer, each link has a name of its own for the one address, and reaches any node.
     """
 
-    notices = NewLeader
+    notices = NewLeader | Stalling
 
     def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
         if node is not None and node not in profile.nodes:
@@ -211,7 +212,10 @@ class Connection(Handler):
             asyncio.get_running_loop().call_later(COMPANY_S, self._company.set)
         await self._company.wait()
 
-    def notice(self, link: Link, message: NewLeader) -> None:
+    def notice(self, link: Link, message: NewLeader | Stalling) -> None:
+        if isinstance(message, Stalling):
+            self._lenience_s = max(self._lenience_s, min(MOST_LENIENCE_S, message.seconds))
+            return
         if self._leaders:
             self._leaders[message.shard] = message.node
         for peer in self._peers.values():

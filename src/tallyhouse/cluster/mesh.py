@@ -47,6 +47,7 @@ DEAD_S = 4.0  # after this much silence a link is dialled afresh, rather than le
 QUIET_S = 0.5  # and after this much if the kernel has resent in vain
 MOST_RESENDS = 2  # so often, as its next try would be 0.8 s later
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
+UNLED_S = 0.3  # without a leader, before a client is told to try another node
 _LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4, "replica": IDLE_BEAT_S}
 _STALL_S = {"front": LEAD_SILENT_S / 2, "gateway": PROBE_S}
 _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # as protocols 1 and 2 read it
@@ -223,8 +224,10 @@ class Mesh(Handler):
         return IDLE_BEAT_S - _LOOK_S[self._role]
 
     def _mind_leaders(self, awake: float, now: float) -> None:
-        for link in [link for link in self._calls if now - max(link.heard, awake) > self._silent_s(link)]:
-            self._abandon(link)
+        """Calls stay with a silent leader while they could only wait for another. It may just be slow."""
+        for link in list(self._calls):
+            if now - max(link.heard, awake) > self._silent_s(link) + UNLED_S:
+                self._abandon(link)
         for _, link in self._leaders.values() if self._role == "gateway" else ():
             silent_s = now - max(link.heard, awake)
             if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:

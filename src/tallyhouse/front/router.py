@@ -11,16 +11,16 @@ from weakref import WeakKeyDictionary
 from msgspec import Raw
 from msgspec.structs import replace
 
-from tallyhouse.cluster.mesh import Mesh
+from tallyhouse.cluster.mesh import UNLED_S, Mesh
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.front.detours import Detours
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals, as_resent
+from tallyhouse.wire.mesh import LEAD_SILENT_S
 from tallyhouse.wire.transport.link import Link
 
-PATIENCE_S = 0.3  # without a leader, before the client is told to try another node
 RETRY_S = 0.01
 LOCAL_S = 1.0  # for this node's own replica to read its history
 
@@ -45,21 +45,23 @@ class Router:
     async def leader(self, group: int, call: Any, reply: Any = Raw, since: float | None = None) -> Any:
         """The leader's reply. The call's own times count from `since`, or from now."""
         now = monotonic()
-        give_up = None if self.mesh.leader(group) or group in self.detours.open else now + PATIENCE_S
+        give_up = None if self.mesh.leader(group) or group in self.detours.open else now + UNLED_S
         attempt = call if since is None else _aged(call, now - since)
         since = since or now
         while True:
             asked = self.mesh.leader(group)
             try:
-                patience_s = give_up - now if give_up else PATIENCE_S
+                patience_s = give_up - now if give_up else UNLED_S
                 if not asked and (detour := self.detours.open.get(group)):
                     return await detour.call(_with_caller(attempt), reply)
                 return await self.mesh.call(group, _with_caller(attempt), reply, patience_s)
             except Unavailable:
                 failed = monotonic()
+                if asked and not self.mesh.leader(group) and failed > asked.heard + LEAD_SILENT_S + UNLED_S:
+                    raise  # it has done its waiting at the silent leader
                 # A long poll that a leader held past our patience has met another election, not the same one.
-                if give_up is None or (failed > give_up + PATIENCE_S / 3 and _waits(call, failed - since)):
-                    give_up = failed + PATIENCE_S
+                if give_up is None or (failed > give_up + UNLED_S / 3 and _waits(call, failed - since)):
+                    give_up = failed + UNLED_S
                 elif failed + RETRY_S >= give_up:
                     raise
                 elif not asked or self.mesh.leader(group) in (asked, None):

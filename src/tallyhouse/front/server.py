@@ -10,7 +10,7 @@ from tallyhouse.cluster.tasks import Beats, next_beat
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.model.view import View
-from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall, DescribeCluster, NewLeader
+from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall, DescribeCluster, NewLeader, Stalling
 from tallyhouse.wire.transport.link import Handler, Link
 
 LINKS = 10_000
@@ -84,11 +84,17 @@ class Clients(Handler):
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
                 for link in links:  # even one that just took its calls away, or it would doubt us for long
-                    if link not in self._unread and now - link.sent > BUSY_BEAT_S / 2:
-                        link.beat()
+                    if link not in self._unread:
+                        self._beat(link, now)
         finally:
             for link in list(self._links):
                 link.close(Unavailable(f"node {self._front.config.name} is stopping"))
+
+    def _beat(self, link: Link, now: float) -> None:
+        if link in self._following and (asked_s := self._front.mesh.patience.asked_s):
+            link.send(Stalling(asked_s))
+        elif now - link.sent > BUSY_BEAT_S / 2:
+            link.beat()
 
     def _cut_stuck(self, links: set[Link], now: float) -> None:
         before, self._unread = self._unread, {}

@@ -185,7 +185,13 @@ class DescribeCluster(Call, kw_only=True):
     follow: bool = False  # from now on, send this link each NewLeader
 
 
-class NewLeader(Struct, array_like=True):
+class Stalling(Struct, tag=True, array_like=True):
+    """From a front that keeps stalling, in place of a beat: see patience.py."""
+
+    seconds: float  # by which a client should wait longer before it moves its calls
+
+
+class NewLeader(Struct, tag=True, array_like=True):
     """From a front, as soon as it knows."""
 
     shard: int

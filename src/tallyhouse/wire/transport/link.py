@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 import threading
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from functools import cache, cached_property
 from time import monotonic
@@ -31,6 +32,9 @@ GATHER_BYTES = 4096  # a larger frame is written at once
 READ_BYTES = 256 << 10
 SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
+SLICE_CALLS = 32  # that are begun in one turn of the loop, in about 3 ms
+UNBEGUN_CALLS = 4096  # that may wait for that,
+BURST_S = 0.4  # for about this long
 
 log = logging.getLogger(__name__)
 
@@ -125,6 +129,9 @@ class Link(asyncio.BufferedProtocol):
         self._oversize_bytes = 0  # its largest frame past the usual limit, which the backlog must hold too
         self._asked: dict[int, asyncio.Future[Raw]] = {}
         self._answering: dict[int, asyncio.Task[None]] = {}
+        self._unbegun: OrderedDict[int, Raw] = OrderedDict()
+        self._calls_read = 0  # in the latest read
+        self._slicing: asyncio.Handle | None = None
 
     @property
     def backlog(self) -> int:
@@ -146,7 +153,7 @@ class Link(asyncio.BufferedProtocol):
 
     @property
     def answering(self) -> int:
-        return len(self._answering)
+        return len(self._answering) + len(self._unbegun)
 
     @property
     def is_receiving(self) -> bool:
@@ -219,7 +226,7 @@ class Link(asyncio.BufferedProtocol):
     def data_received(self, data: bytes | memoryview) -> None:
         if self.ended.done():
             return
-        self.heard = monotonic()
+        self.heard, self._calls_read = monotonic(), 0
         try:
             for kind, _, payload in self._splitter.feed(data):
                 if not self.ended.done():
@@ -258,9 +265,9 @@ class Link(asyncio.BufferedProtocol):
             self.handler.notice(self, decode(self._notices, payload))
         elif kind == CALL and self.handler.calls:
             serial, raw = decode(_numbered, payload)
-            if serial in self._answering:
+            if serial in self._answering or serial in self._unbegun:
                 raise ProtocolError("a call's number is already in use")
-            self._answering[serial] = asyncio.create_task(self._answer(serial, raw))
+            self._take_call(serial, raw)
         elif kind == REPLY:
             serial, raw = decode(_numbered, payload)
             if (future := self._asked.pop(serial, None)) and not future.done():
@@ -270,7 +277,8 @@ class Link(asyncio.BufferedProtocol):
             if (future := self._asked.pop(serial, None)) and not future.done():
                 future.set_exception(errors.by_name(name)(text))
         elif kind == CANCEL:
-            if task := self._answering.pop(decode(decoder(int), payload), None):
+            self._unbegun.pop(serial := decode(decoder(int), payload), None)
+            if task := self._answering.pop(serial, None):
                 task.cancel()
         elif kind != BEAT:
             raise ProtocolError(f"unexpected frame type {kind}")
@@ -287,6 +295,28 @@ class Link(asyncio.BufferedProtocol):
         self.open = True
         self._settle()
         self.handler.opened(self)
+
+    def _take_call(self, serial: int, raw: Raw) -> None:
+        """A burst of small calls is begun in slices, in order. Timers and other links go in between."""
+        self._unbegun[serial] = raw
+        self._calls_read += 1
+        if len(raw) > GATHER_BYTES or len(self._unbegun) > UNBEGUN_CALLS:
+            self._begin(len(self._unbegun))
+        elif self._slicing is None and self._calls_read <= SLICE_CALLS:
+            self._begin(1)
+        elif self._slicing is None:
+            self._slicing = asyncio.get_running_loop().call_soon(self._begin_slice, self.heard)
+
+    def _begin_slice(self, last_at: float) -> None:
+        """A slow loop takes larger slices, or calls would come faster than they were begun."""
+        now, waiting, loop = monotonic(), len(self._unbegun), asyncio.get_running_loop()
+        self._begin(min(waiting, SLICE_CALLS + int(waiting * (now - last_at) / BURST_S)))
+        self._slicing = loop.call_soon(self._begin_slice, now) if self._unbegun else None
+
+    def _begin(self, count: int) -> None:
+        for _ in range(count):
+            serial, raw = self._unbegun.popitem(last=False)
+            self._answering[serial] = asyncio.create_task(self._answer(serial, raw))
 
     async def _answer(self, serial: int, raw: Raw) -> None:
         try:
@@ -340,6 +370,7 @@ class Link(asyncio.BufferedProtocol):
         self.ended.set_result(error)
         self._settle()
         self._splitter.rest = bytearray()
+        self._unbegun.clear()
         for task in self._answering.values():
             task.cancel()
         for future in self._asked.values():
