@@ -1,11 +1,11 @@
 """A full network counts as lag, even for a leader that it has only just caused to be elected."""
 
 import socket
-from random import Random
 from types import SimpleNamespace
 
 from tallyhouse.replica.crowding import USUAL_S, Crowding
-from tallyhouse.rounds.leading.starting.overload import STOP_S, Overload
+from tallyhouse.rounds.leading.starting.lag import STOP_S
+from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.transport.link import Link
 from tests.rounds.test_overload import spec
@@ -44,10 +44,9 @@ def test_a_link_has_the_kernel_s_round_trip():
 
 def test_a_leader_that_is_elected_on_a_full_network_sheds_from_its_first_entry():
     surroundings, job = Surroundings(lambda name: False, network_lag_s=1.0), spec(every=1.0)
-    control = Overload(surroundings, Random(0), 100.0, unled_s=10)
-    control.suit([job])
+    control = Overload(surroundings, 100.0, unled_s=10)
     control.follow(0.0, 100.0)
-    assert control.sheds(1, job) and "overloaded" in control.explain(job)
+    assert control.sheds(1, job) and "overloaded" in control.explain(1, job)
 
 
 def test_starts_are_skipped_while_the_network_is_full_and_are_back_within_five_seconds():

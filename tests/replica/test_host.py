@@ -47,6 +47,9 @@ class Notes:
     def wake_at(self):
         return math.inf
 
+    def strain_s(self):
+        return 0.0
+
     def slack_s(self, now):
         return 0.0
 

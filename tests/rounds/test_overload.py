@@ -8,10 +8,11 @@ import pytest
 
 from tallyhouse.aggregates import Sum
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.starting.capacity import cost_of
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.surroundings import Surroundings
 
-STEP_S, WORK_S, FANOUT = 0.02, 0.4, 200
+STEP_S, AHEAD_S, WORK_S, FANOUT = 0.02, 0.1, 0.4, 200
 
 
 def spec(**fields):
@@ -24,8 +25,9 @@ class Cluster:
     def __init__(self, capacity, priorities=(), submits=0, submit_priority=0, seed=0):
         self.capacity, self.submits, self.backlog = capacity, submits, spec(priority=submit_priority)
         self.jobs = [spec(every=1.0, priority=priority) for priority in priorities]
-        self.control = Overload(Surroundings(lambda name: False), Random(seed), 0.0)
-        self.control.suit(self.jobs)
+        self.control = Overload(Surroundings(lambda name: False), 0.0)
+        self.phases = Random(seed).sample(range(len(self.jobs)), len(self.jobs))
+        self.due, self.unsealed = [], 0.0
         self.steps, self.queued = itertools.count(1), 0.0
         self.stalled_s = None
         self.at_workers = deque([0] * round(WORK_S / STEP_S))
@@ -37,24 +39,33 @@ class Cluster:
             self.queued += self.at_workers.popleft()
             done = min(self.queued, self.capacity * STEP_S)
             self.queued -= done
-            self.control.decided(bytes(4 * round(done * FANOUT)))
             lag_s = self.queued / self.capacity
             if self.stalled_s is not None:
                 self.stalled_s += STEP_S
                 lag_s = self.queued / 125 + self.stalled_s
             worst_s = max(worst_s, lag_s)
             self.control.follow(lag_s, step * STEP_S)
-            due = range(step % period, len(self.jobs), period)
-            opened = [job for job in due if not self.control.sheds(job, self.jobs[job])]
-            for job in opened:
-                self.control.started(self.jobs[job], FANOUT)
+            seals, self.unsealed = divmod(self.unsealed + done, 1)
+            self.control.tended(seals, seals * cost_of(self.backlog), has_more=False)
+            self.due += [(job, step * STEP_S + AHEAD_S) for job in self.phases[step % period :: period]]
+            opened = self.start_periodic(step * STEP_S)
             for _ in range(round(self.submits * STEP_S)):
                 if not self.control.holds_back(self.backlog):
-                    self.control.started(self.backlog, FANOUT)
+                    self.control.started(self.backlog)
                     opened.append("submitted")
             started.update(opened)
             self.at_workers.append(len(opened))
         return started, worst_s
+
+    def start_periodic(self, clock):
+        due, self.due, opened = self.due, [], []
+        for job, start in sorted(due, key=lambda each: self.control.turn(each[0], self.jobs[each[0]])):
+            if self.control.deferral_s(self.jobs[job], clock - start) is not None:
+                self.due.append((job, start))
+            elif not self.control.sheds(job, self.jobs[job]):
+                self.control.started(self.jobs[job])
+                opened.append(job)
+        return opened
 
 
 def test_nothing_is_shed_within_capacity():
@@ -101,24 +112,27 @@ def test_a_cluster_that_gets_a_little_faster_finds_its_new_capacity_without_a_fl
     assert worst_s < 0.5
 
 
+def defers(control, job, late_s):
+    return control.deferral_s(job, late_s) is not None
+
+
 def test_starts_are_deferred_while_it_is_unsure_and_for_a_third_of_their_deadline_at_most():
-    control, job = Overload(Surroundings(lambda name: False), Random(0), 0.0), spec(every=1.0)
-    control.suit([job])
+    control, job = Overload(Surroundings(lambda name: False), 0.0), spec(every=1.0)
     control.follow(0.5, 0.2)
-    assert control.defers(job, late_s=0.1) and not control.defers(job, late_s=0.68)
+    assert defers(control, job, 0.1) and not defers(control, job, 0.68)
     control.follow(0.01, 0.22)
-    assert not control.defers(job, late_s=0.1) and not control.sheds(1, job)
+    assert not defers(control, job, 0.1) and not control.sheds(1, job)
     for entry in range(1, 4):
         control.follow(0.7, 0.22 + entry * 0.2)
-    assert control.is_on and not control.defers(job, late_s=0.1)
+    assert control.is_on and not defers(control, job, 0.1)
 
 
 @pytest.mark.parametrize(("has_more", "openings"), [(True, 38), (False, 200)])
 def test_a_leader_that_cannot_tend_its_rounds_opens_about_as_many_as_it_seals(has_more, openings):
-    control, opened = Overload(Surroundings(lambda name: False), Random(0), 0.0), 0
-    control.tended(30, has_more)
+    control, opened = Overload(Surroundings(lambda name: False), 0.0), 0
+    control.tended(30, 30 * cost_of(spec()), has_more)
     while opened < 200 and not control.holds_back(spec()):
-        control.started(spec(), FANOUT)
+        control.started(spec())
         opened += 1
     assert opened == openings
 
@@ -136,17 +150,18 @@ def test_the_lowest_priority_is_shed_first_and_only_it_is_told_why():
     cluster.run(15)
     started, _ = cluster.run(30)
     assert {started[job] for job in range(0, 200, 5)} == {30}
-    assert cluster.control.explain(cluster.jobs[0]) == ""
-    assert "of this job's starts are skipped" in cluster.control.explain(cluster.jobs[1])
+    assert cluster.control.explain(0, cluster.jobs[0]) == ""
+    assert "of this job's starts are skipped" in cluster.control.explain(1, cluster.jobs[1])
 
 
 def test_a_job_that_asks_for_little_skips_nothing_beside_one_that_asks_for_much():
     cluster = Cluster(100, [0] * 200)
-    modest = spec(every=10.0)
-    cluster.control.suit([*cluster.jobs, modest])
+    cluster.jobs.append(spec(every=10.0))
     cluster.run(15)
-    assert cluster.control.explain(cluster.jobs[0])
-    assert not any(cluster.control.sheds(-1, modest) for _ in range(10))
+    for start in range(15, 115, 10):
+        cluster.due.append((200, start + AHEAD_S))
+        assert cluster.run(10)[0][200] == 1
+    assert cluster.control.explain(0, cluster.jobs[0])
 
 
 def test_a_backlog_leaves_periodic_jobs_their_half():
@@ -180,21 +195,38 @@ def test_service_comes_back_on_a_host_that_is_never_quite_calm():
     assert not cluster.control.is_on
 
 
-def test_a_new_leader_that_has_heard_of_no_workers_does_not_overrate_the_cluster():
-    kept = Surroundings(lambda name: False, start_rate=50 * 1000)
-    control, job = Overload(kept, Random(0), 0.0), spec(every=1.0)
-    control.suit([job] * 400)
-    control.started(job, 0)
-    for step in range(1, 50):
-        control.decided(bytes(4 * round(50 * FANOUT * STEP_S)))
-        control.follow(0.3, step * STEP_S)
-    assert kept.start_rate == pytest.approx(50 * 1000, rel=0.05)
+def test_a_new_leader_starts_rounds_only_as_those_that_it_inherited_seal():
+    cluster = Cluster(100, [0] * 400)
+    cluster.run(15)
+    cluster.control = Overload(cluster.control._kept, 15.0, unled_s=0.2)
+    started, worst_s = cluster.run(3)
+    assert started.total() == pytest.approx(300, rel=0.05) and worst_s < 0.5
+
+
+def test_starts_stop_with_the_seals_though_no_lag_shows():
+    cluster, opened = Cluster(100, [0] * 400), []
+    cluster.run(15)
+    for step in itertools.islice(cluster.steps, 50):
+        cluster.control.follow(cluster.control.lag_s, step * STEP_S)
+        cluster.due += [(job, step * STEP_S) for job in range(step % 50, 400, 50)]
+        opened += cluster.start_periodic(step * STEP_S)
+    assert len(opened) < 5
+
+
+def test_a_load_far_beyond_what_has_been_carried_does_not_open_far_ahead():
+    cluster = Cluster(1000, [0] * 400)
+    assert not defers(cluster.control, cluster.jobs[0], -0.4)
+    cluster.run(0.4)
+    assert defers(cluster.control, cluster.jobs[0], -0.4)
+    assert not defers(cluster.control, cluster.jobs[0], -0.1)
+    cluster.run(3)
+    assert not cluster.control.is_strained
 
 
 def test_a_disk_that_is_always_slow_sheds_nothing():
-    control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
+    control = Overload(Surroundings(lambda name: False), 0.0)
     for entry in range(1, 100):
-        control.committed(0.45)
+        control.lag.committed(0.45, entry * 0.45)
         control.follow(0.0, entry * 0.45)
     assert not control.is_on
 
@@ -202,12 +234,12 @@ def test_a_disk_that_is_always_slow_sheds_nothing():
 @pytest.mark.parametrize(("unled_s", "is_on"), [(1.0, True), (4.0, False)])
 def test_shedding_outlasts_an_election_but_not_an_outage(unled_s, is_on):
     kept = Surroundings(lambda name: False, start_rate=1000, pressure=0.7)
-    assert Overload(kept, Random(0), 0.0, unled_s).is_on == is_on
+    assert Overload(kept, 0.0, unled_s).is_on == is_on
 
 
 def test_stalls_on_either_side_of_an_outage_do_not_add_up():
     kept = Surroundings(lambda name: False, pressure=0.45)
-    control = Overload(kept, Random(0), 0.0, unled_s=1.0)
+    control = Overload(kept, 0.0, unled_s=1.0)
     control.follow(0.7, 0.7)
     assert not control.is_on
 
@@ -220,19 +252,18 @@ def test_a_backlog_and_periodic_jobs_that_each_want_everything_get_half_each():
 
 
 def test_a_way_to_the_majority_that_gets_longer_for_good_is_soon_no_lag():
-    control, clock = Overload(Surroundings(lambda name: False), Random(0), 0.0), 0.0
+    control, clock = Overload(Surroundings(lambda name: False), 0.0), 0.0
     for took_s in [0.002] * 100 + [0.2] * 40:
         clock += took_s
         control.follow(0.0, clock)
-        control.committed(took_s)
+        control.lag.committed(took_s, clock)
     assert not control.is_on and control.lag_s < 0.01
 
 
 @pytest.mark.parametrize(("spoke_until_s", "is_on"), [(0.0, False), (0.3, True)])
 def test_a_freeze_that_finds_the_gateways_behind_is_no_overload(spoke_until_s, is_on):
     """They had thawed for a moment. Lag that built pressure while they spoke is an overload, though."""
-    control = Overload(Surroundings(lambda name: False), Random(0), 0.0)
-    control.suit([spec(every=1.0)])
+    control = Overload(Surroundings(lambda name: False), 0.0)
     for step in range(1, 101):
         control.follow(1.0, step * STEP_S, max(0.0, step * STEP_S - spoke_until_s))
     assert control.is_on

@@ -17,6 +17,7 @@ from tallyhouse.wire.calls import ChangeJob, Submit
 from tallyhouse.wire.mesh import round_key
 from tests.rounds.test_many_open_rounds import lines_run
 from tests.seats.bench import FAIL, TICK_S, Bench
+from tests.seats.test_starved import hold_at_capacity
 
 
 def with_rounds(count, nodes="aaa", slots=4096, **fields):
@@ -172,8 +173,7 @@ def test_an_overloaded_leader_still_admits_rounds_in_bulk(monkeypatch):
     bench, _ = with_rounds(1)
     asked, holds_back = [], Overload.holds_back
     monkeypatch.setattr(Overload, "holds_back", lambda *given: holds_back(*given) or bool(asked.append(1)))
-    bench.surroundings.start_rate = 1e6
-    monkeypatch.setattr(Overload, "_turn_off", lambda self: None)
+    hold_at_capacity(bench, monkeypatch, 1e6)
     submit(bench, range(2, 602))
     assert len(bench.shards[1].machine.open) == 601 and len(asked) < 100
 

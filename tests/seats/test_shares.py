@@ -4,6 +4,7 @@ from collections import Counter
 
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import Bench
+from tests.seats.test_starved import hold_at_capacity
 
 
 def test_a_job_is_not_charged_for_seats_that_expired_unserved():
@@ -25,9 +26,7 @@ def test_jobs_for_different_workers_share_the_starts_of_an_overloaded_shard(monk
     bench = Bench()
     bench.job(2, needs=("other",))
     bench.hire("abc", work_s=0, tags=["other"], slots=50)
-    overload = bench.shards[1].leader.overload
-    monkeypatch.setattr(overload, "_steer", overload._save_up)
-    bench.surroundings.start_rate = 3000
+    hold_at_capacity(bench, monkeypatch, 3000)
     bench.submit(200)
     bench.submit(200, job=2)
     bench.run(4)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from tallyhouse.rounds.leading.starting.lag import TARGET_S
 from tallyhouse.wire.spans import Spans
 from tests.seats.bench import Bench, counts
 from tests.seats.test_moves import assert_it_counts_the_slow_worker, waiting_for_one
@@ -15,6 +16,21 @@ def starve(bench, names, seconds, stop_s=0.085, gone=False):
         for name in names:
             bench.nodes[name].recover()
         bench.run(0.015)
+
+
+def hold_at_capacity(bench, monkeypatch, seats_per_s):
+    """The shard stays overloaded, and other rounds seal at this rate."""
+    overload = bench.shards[1].leader.overload
+    tended, looked = overload.tended, [bench.now]
+
+    def tend_others(seals, seats, has_more):
+        looked.append(bench.now)
+        tended(seals, seats_per_s * (bench.now - looked.pop(0)), has_more)
+
+    monkeypatch.setattr(overload, "tended", tend_others)
+    monkeypatch.setattr(overload.lag, "follow", lambda *given: None)
+    overload.lag.seconds = overload.lag.latest_s = TARGET_S
+    overload._sealed = bench.surroundings.start_rate = seats_per_s
 
 
 def periodic_jobs(bench, jobs, **spec):

@@ -70,6 +70,9 @@ class Chain:
     def wake_at(self):
         return self._due_at if self._group.period_s else math.inf
 
+    def strain_s(self):
+        return 0.0
+
     def slack_s(self, now):
         return 0.0 if self._group.period_s else self._group.slack_s
 

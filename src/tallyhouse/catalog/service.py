@@ -82,6 +82,9 @@ class CatalogService:
     def wake_at(self) -> float:
         return -math.inf if self._queue else math.inf
 
+    def strain_s(self) -> float:
+        return 0.0
+
     def slack_s(self, now: float) -> float:
         return SLACK_S
 

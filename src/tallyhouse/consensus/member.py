@@ -207,7 +207,8 @@ class Member:
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
-        extra_s = max(self._patience.extra_s, self._election.leeway_s(now))
+        asked_s = self._leader.replication.starved_s if self._leader else 0.0
+        extra_s = max(self._patience.extra_s, self._election.leeway_s(now), asked_s)
         if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
         if not self._leader:
@@ -290,7 +291,7 @@ class Member:
         own_s = self._patience.extra_s
         self._election.extra_s = max(own_s, self._follower.starved_s if self._follower else 0.0)
         if self._leader:
-            self._leader.replication.starved_s = self._patience.asked_s
+            self._leader.replication.starved_s = max(self._patience.asked_s, self._machine.service.strain_s())
 
     def _is_voting(self) -> bool:
         return self._election.membership.holds(self._placement.me, self._identity)

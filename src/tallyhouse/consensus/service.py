@@ -55,6 +55,9 @@ class Service(Protocol):
         timeout are that much longer, and `wake_at` is not heeded, until the next entry or an answer of 0.
         """
 
+    def strain_s(self) -> float:
+        """How much longer than usual followers should wait for this leader, because it has too much to do."""
+
 
 class MemberStatus(msgspec.Struct, frozen=True):
     """One replica's view of its group."""

@@ -1,4 +1,4 @@
-"""Promise 3: whether the network between a shard's replicas is full, for rounds/leading/starting/overload.py.
+"""Promise 3: whether the network between a shard's replicas is full, for rounds/leading/starting/lag.py.
 
 A full network soon costs the shard its leader, and a new one has measured nothing. So every replica keeps
 watch, by the kernel's round trips. Those do not grow when a peer's process is only slow or frozen.
@@ -6,10 +6,10 @@ watch, by the kernel's round trips. Those do not grow when a peer's process is o
 
 import math
 import statistics
-from collections import deque
+from collections import defaultdict
 from collections.abc import Mapping
 
-from tallyhouse.rounds.leading.starting.overload import ONSET_S
+from tallyhouse.rounds.leading.starting.lag import ONSET_S, Quickest
 
 USUAL_S = 30.0  # over which the quickest round trip is taken, since a way can get longer for good
 DELAYED_ACK_S = 0.04  # that the kernel may add to any round trip
@@ -20,7 +20,7 @@ MEMORY_S = 30.0  # for this long, so that the lead does not go round and round w
 
 class Crowding:
     def __init__(self) -> None:
-        self._quickest: dict[str, deque[tuple[float, float]]] = {}  # by node: when, and how long; rising
+        self._quickest: dict[str, Quickest] = defaultdict(lambda: Quickest(USUAL_S))  # by node
         self._calm_at = self._unfit_until = -math.inf
 
     def is_unfit(self, lag_s: float, now: float) -> bool:
@@ -33,15 +33,7 @@ class Crowding:
 
     def lag_s(self, round_trips: Mapping[str, float], now: float) -> float:
         """On the way to a majority. `round_trips` are by node, for those of the peers that are linked."""
-        queued = []
-        for node, took_s in round_trips.items():
-            recent = self._quickest.setdefault(node, deque())
-            while recent and recent[-1][1] >= took_s:
-                recent.pop()
-            recent.append((now, took_s))
-            while recent[0][0] < now - USUAL_S:
-                recent.popleft()
-            queued.append(took_s - recent[0][1])
+        queued = [took_s - self._quickest[node].add(took_s, now) for node, took_s in round_trips.items()]
         if not queued:
             return 0.0
         return WEIGHT * max(0.0, statistics.median_low(queued) - DELAYED_ACK_S)

@@ -19,6 +19,7 @@ from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
 
 REST_TIMES = 5  # as long as a piece of a snapshot took, so that it slows the loop by a sixth at most
 LONGEST_REST_S = 0.06
+STRAIN_S = 0.4  # it leaves a failover within the second by which a seal may be late
 
 log = logging.getLogger(__name__)
 
@@ -117,6 +118,10 @@ class StoredShard(Shard):
     def _seals_of(self, entry: Entry) -> list[SealRecord]:
         """One of each run is enough to wake its readers, who find the rest in `recent`."""
         return entry.seals
+
+    def strain_s(self) -> float:
+        """An election would only add to an overload: every gateway and every reader would start afresh."""
+        return STRAIN_S if self.leader and self.leader.overload.is_strained else 0.0
 
     def wake_at(self) -> float:
         return super().wake_at() if self._coming_term is None else -math.inf

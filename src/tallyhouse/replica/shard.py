@@ -143,7 +143,7 @@ class ShardApp(App):
         self._routes: Routes = Routes(replica, shard)
         self._demand: Demand | None = None
         self._crowding = Crowding()
-        self._starvation = Starvation()
+        self._starvation, self._strain = Starvation(), Strain()
         self._logged_alarm = ""
         self._doubts_clock = asyncio.Event()
 
@@ -440,6 +440,7 @@ class ShardApp(App):
         group, blocked = self.replica.group, self._disk_refusal()
         extra_s = self.replica.mesh.patience.extra_s
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
+        is_starved |= self._follows_a_pressed_leader and self._strain.is_saturated
         links = self.replica.mesh.links.items()
         trips = {node: took_s for (of, node), link in links if of == group and (took_s := link.round_trip_s)}
         self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
@@ -473,11 +474,18 @@ class ShardApp(App):
                 await asyncio.sleep(CHECK_CLOCK_S)
             self._doubts_clock.clear()
 
+    @property
+    def _follows_a_pressed_leader(self) -> bool:
+        """That one may look for an heir. One with no CPU to spare would do no better."""
+        return self.leading is None and (self._surroundings.is_overloaded or self._surroundings.pressure > 0)
+
     async def _mind_strain(self) -> None:
-        strain = Strain()
+        strain = self._strain
         while True:
             await next_beat(STRAIN_S)
-            if self.service.leader and not self.replica.host.slack_s:
+            if self._follows_a_pressed_leader:
+                strain.measure()
+            elif self.service.leader and not self.replica.host.slack_s:
                 if is_small := self.service.machine.open_specs.seats < SMALL_SEATS:
                     strain.measure()
                 self._surroundings.stretch = strain.stretch if is_small else 1.0

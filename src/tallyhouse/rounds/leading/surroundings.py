@@ -29,3 +29,7 @@ class Surroundings:
     pressure: float = 0.0
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
     marks: NameMarks = field(default_factory=NameMarks)
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.start_rate < math.inf

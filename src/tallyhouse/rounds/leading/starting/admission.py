@@ -369,7 +369,7 @@ class Admission:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += parts_of(job.spec)
                 live = self._fleet.total(need).live
-                self._overload.started(job.spec, live)
+                self._overload.started(job.spec)
                 self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
                 return Open(job.id, clock, live, need.version)
         return None
@@ -405,7 +405,7 @@ class Admission:
         demand.add(Demand(count, count * seats))
         self._opened += count / SMALL_OPENS
         if count:
-            self._overload.started(spec, self._fleet.total(need).live, count)
+            self._overload.started(spec, count)
         return count
 
     def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:

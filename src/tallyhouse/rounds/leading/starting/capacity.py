@@ -1,8 +1,12 @@
 """Fixed limits on a shard's work. Within them, overload.py measures what the machines can carry."""
 
+from collections import Counter
+from collections.abc import Iterable
+
 from tallyhouse.errors import Overloaded
 from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.seal import SealRecord
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job, load_of
 
@@ -19,6 +23,13 @@ def parts_of(spec: JobSpec) -> int:
 def cost_of(spec: JobSpec) -> int:
     """Of one round to its leader, in seats."""
     return spec.fanout + ROUND_SEATS * parts_of(spec)
+
+
+def cost_of_seals(jobs: Jobs, keys: Iterable[int], seals: list[SealRecord]) -> int:
+    """Of these rounds, but for those that the seals show as cancelled, which may never have started."""
+    counts = Counter([key >> 32 for key in keys])
+    counts.subtract([seal.job_id for seal in seals if seal.cancelled])
+    return sum(cost_of(jobs[job].spec) * count for job, count in counts.items() if job in jobs)
 
 
 def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
