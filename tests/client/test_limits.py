@@ -11,6 +11,7 @@ import tallyhouse as th
 from tallyhouse import limits
 from tallyhouse.backup.survey import survey
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.rounds.replicated.spooling.spools import MOST_TERMS
 from tests.operations.helpers import run
 from tests.worker.hosts import eventually
 
@@ -45,16 +46,47 @@ def test_large_inputs_past_their_jobs_memory_are_backed_up_and_then_run(shared, 
     job.delete()
 
 
+def test_a_full_queue_refuses_a_submit_and_has_a_map_say_why_it_waits(shared, crew, caplog):
+    """The quickest limit to reach is that on unlike inputs on disk, such as with a `version` each."""
+    job = crew.job(th.Sum(), fanout=1, deadline=600, paused=True)
+    for number in range(limits.JOB_INPUT_BYTES // 1_000_000 + 1):
+        job.submit(bytes(1_000_000), key=str(number))
+
+    async def fill():
+        async with th.aio.connect(shared.profile(), timeout=None) as client:
+            same = await client.job(job.name)
+            for first in range(0, MOST_TERMS + 1, 128):  # too few at once to be a flood
+                wave = (same.submit(0, key=f"v{n}", version=str(n)) for n in range(first, first + 128))
+                await asyncio.gather(*wave, return_exceptions=True)
+
+    asyncio.run(fill())
+    accepted = job.info().submitted
+    with pytest.raises(th.Overloaded, match=f"{job.name!r} has inputs queued from"):
+        job.submit(0, key="more")
+    assert job.submit(bytes(1_000_000), key="0").round == 1 and job.info().submitted == accepted
+    crew.hire(lambda task, number: 1, 2)
+    with ThreadPoolExecutor(1) as pool:
+        graded = pool.submit(lambda: list(job.map({"more": 0})))
+        try:
+            eventually(lambda: "is waiting: job" in caplog.text, timeout=60)
+        finally:
+            job.cancel([f"v{number}" for number in range(MOST_TERMS + 128)])
+            job.resume()
+        assert [seal.value for seal in graded.result(120)] == [1]
+    job.delete()
+
+
 def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(shared, crew):
     crew.hire(lambda task, number: 1, 1)
     flooded, other = crew.job(th.Sum(), paused=True), crew.job(th.Sum(), fanout=1, deadline=20)
 
     async def flood():
-        async with th.aio.connect(shared.profile()) as client:
+        async with th.aio.connect(shared.profile(), timeout=None) as client:
             job = await client.job(flooded.name)
-            outcomes = []
-            while (await job.info()).submitted <= limits.QUEUED_INPUTS:
-                assert len(outcomes) < 20 * limits.QUEUED_INPUTS
+            outcomes, before = [], -1
+            while (submitted := (await job.info()).submitted) <= limits.QUEUED_INPUTS:
+                assert submitted > before
+                before = submitted
                 wave = map(job.submit, range(16_000))  # over what a node holds at once
                 outcomes += await asyncio.gather(*wave, return_exceptions=True)
             return outcomes
