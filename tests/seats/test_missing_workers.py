@@ -3,7 +3,7 @@
 import pytest
 
 from tallyhouse.gateway.seating import supply
-from tests.seats.bench import Bench, counts
+from tests.seats.bench import FAIL, Bench, counts
 
 WHOLE, THIN = {"fresh": 3, "unoffered": 1}, {"fresh": 2, "unoffered": 2}
 
@@ -150,3 +150,21 @@ def test_a_jobs_only_attempt_stays_in_the_base_if_its_worker_is_back_without_it(
         paused.connect(node)
     bench.run(7)
     assert [(seal.status, counts(seal)) for seal in bench.seals] == [(status, {"fresh": 2, label: 1})]
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, lambda bench, worker: worker.hang_up()])
+def test_a_failed_seat_that_the_floor_needs_awaits_a_missing_worker(fault):
+    bench = Bench(fanout=1, deadline=60, patience=8)
+    [failing] = bench.hire("b", value=FAIL)
+    bench.submit()
+    [spare] = bench.hire("a", work_s=0)
+    bench.run(0.5)
+    spare.freeze()
+    fault(bench, spare)
+    bench.run(5 if fault in FAULTS else 2)
+    failing.answer()
+    bench.run(0.3)
+    spare.frozen = False
+    spare.connect("c")
+    bench.run(1)
+    assert outcome(bench) == [{"fresh": 1}]

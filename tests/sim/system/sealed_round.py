@@ -404,6 +404,10 @@ class SealedRound:
 
     def _awaits_anyone(self):
         workers = {one.work.worker for one in self.assignments if one.work.seat in self.open_seats}
+        if self.open_seats - {one.work.seat for one in self.assignments if not one.declined}:
+            if self._may_lack_names():
+                return True
+            workers.update(self.fleet.matching(self.plan, ANY_VERSION))
         return any(self.evidence.may_be_awaited(one, self.plan, self.at, LIVE_S) for one in workers)
 
     def _surely_spent(self, since):
