@@ -32,7 +32,7 @@ def test_slack_beats_are_not_taken_for_a_slow_leader_or_a_stall():
     group = resting()
     group.run(5)
     for replica in group.up:
-        assert replica.member._election._leeway[0] == replica.member._patience.extra_s == 0
+        assert replica.member._election._leeway[0] == replica.member.stalls.extra_s == 0
 
 
 @pytest.mark.parametrize("nodes", ["abc", "abcde"])

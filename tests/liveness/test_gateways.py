@@ -118,7 +118,7 @@ def pumped(monkeypatch, step_s, stall_s=0.0):
     gateway = object.__new__(server.Server)
     gateway.core, gateway._step, gateway._siblings = Bench().gateway, step, 1
     gateway._sleep = rest
-    gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, patience=SimpleNamespace(is_starved=True))
+    gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, stalls=SimpleNamespace(is_starved=True))
     gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
     monkeypatch.setattr(server, "monotonic", lambda: now[0])
     with pytest.raises(StopAsyncIteration):

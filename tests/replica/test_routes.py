@@ -22,7 +22,7 @@ def test_a_new_link_replaces_a_bridge_only_once_it_has_answered(monkeypatch, ans
     """Each dial through a one-way cut ended a session that worked, until the gateway was given up."""
     bench = Bench()
     monkeypatch.setattr(routes, "monotonic", lambda: bench.now)
-    mesh = SimpleNamespace(patience=SimpleNamespace(extra_s=0.0))
+    mesh = SimpleNamespace(stalls=SimpleNamespace(extra_s=0.0))
     replica = SimpleNamespace(mesh=mesh, group=1, host=SimpleNamespace(poke=lambda: None))
     table = routes.Routes(replica, shard := bench.shards[1])
     follower, own = Link("replica", "c"), Link("gateway", "a")

@@ -103,7 +103,7 @@ def test_a_stall_with_no_signal_lasts_until_all_that_waited_has_been_read(monkey
 
     in_hand = arrival_after(20)
     assert not watch.has_held_up(in_hand)
-    now[0] += 2 * stalls.STALL_S
+    now[0] += 2 * stalls.FREEZE_S
     assert watch.has_held_up(in_hand) and arrival_after(20) == in_hand
     waiting.clear()
     assert arrival_after(1) == in_hand

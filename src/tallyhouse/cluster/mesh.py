@@ -19,8 +19,8 @@ from tallyhouse.config.tokens import Token
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
-from tallyhouse.patience import Patience
 from tallyhouse.periods import EARLY_S, next_multiple
+from tallyhouse.stalls import Stalls
 from tallyhouse.wire.api import TokenInfo
 from tallyhouse.wire.mesh import (
     ECHO_S,
@@ -49,7 +49,6 @@ MOST_RESENDS = 2  # so often, as its next try would be 0.8 s later
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
 UNLED_S = 0.3  # without a leader, before a client is told to try another node
 _LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4, "replica": IDLE_BEAT_S}
-_STALL_S = {"front": LEAD_SILENT_S / 2, "gateway": PROBE_S}
 _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # as protocols 1 and 2 read it
 
 log = logging.getLogger(__name__)
@@ -71,7 +70,7 @@ class Mesh(Handler):
         self.view = config.view()
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
         self.obstacles: dict[str, str] = {}  # by node: what an operator must mend before a link can open
-        self.patience = Patience()  # a gateway or a replica looks at it in each of its steps
+        self.stalls = Stalls()  # a gateway or a replica puts its core's here
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
@@ -96,17 +95,17 @@ class Mesh(Handler):
 
     async def run(self) -> None:
         self._redial()
-        probed = awake = monotonic()
+        probed = monotonic()
         try:
             while True:
-                before, slack_s = monotonic(), self._slack_s()
-                await self._looks.next(_LOOK_S.get(self._role, PROBE_S) + slack_s)
+                slack_s = self._slack_s()
+                await self._looks.next(_LOOK_S.get(self._role, 0.0) + slack_s)
                 now = monotonic()
-                if now - before > _STALL_S.get(self._role, 1.5 * PROBE_S) + slack_s:
-                    awake = now  # after a stall of our own, silence proves nothing
-                if self._role == "front":
-                    self.patience.slack_s = slack_s
-                    self.patience.look(now)
+                if self._role not in ("gateway", "replica"):
+                    self.stalls.slack_s = slack_s
+                    self.stalls.look(now)
+                # Only a front has timeouts that a stall could use up.
+                awake = self.stalls.stalled_at(now) if self._role == "front" else self.stalls.frozen_at(now)
                 self._mind_leaders(awake, now)
                 self._mind_cuts(now)
                 if now >= next_multiple(PROBE_S, probed) - EARLY_S:
@@ -219,9 +218,9 @@ class Mesh(Handler):
     def _slack_s(self) -> float:
         """How much longer it can go between looks, as it can while every shard rests."""
         shards = range(CATALOG + 1, len(self.view.groups))
-        if self._role not in _LOOK_S or not self._resting.issuperset(shards):
-            return 0.0
-        return IDLE_BEAT_S - _LOOK_S[self._role]
+        if self._role not in _LOOK_S:
+            return PROBE_S
+        return IDLE_BEAT_S - _LOOK_S[self._role] if self._resting.issuperset(shards) else 0.0
 
     def _mind_leaders(self, awake: float, now: float) -> None:
         """Calls stay with a silent leader while they could only wait for another. It may just be slow."""
@@ -230,7 +229,7 @@ class Mesh(Handler):
                 self._abandon(link)
         for _, link in self._leaders.values() if self._role == "gateway" else ():
             silent_s = now - max(link.heard, awake)
-            if link.greeting.group != CATALOG and silent_s > DEAF_S + self.patience.extra_s:
+            if link.greeting.group != CATALOG and silent_s > DEAF_S + self.stalls.extra_s:
                 link.send(Deaf())
 
     def _mind_cuts(self, now: float) -> None:
@@ -276,7 +275,7 @@ class Mesh(Handler):
     def _silent_s(self, link: Link) -> float:
         group = link.greeting.group
         idle = self._role == "gateway" or group == CATALOG or group in self._resting
-        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.patience.extra_s
+        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.stalls.extra_s
 
     def _depose(self, group: int, link: Link) -> None:
         self._abandon(link)

@@ -12,6 +12,7 @@ from tallyhouse.consensus.messages import Force, Vote, VoteRequest
 from tallyhouse.consensus.placement import Placement
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
+from tallyhouse.stalls import STALL_S
 
 RANKS = 3  # of those that stand one after another
 
@@ -102,7 +103,7 @@ class Election:
         """The leader's beats may be waiting unread. Once is enough, or a starved process never stands."""
         if not self._excused:
             self._excused = True
-            self.stand_at = max(self.stand_at, now + self._tuning.stall_s)
+            self.stand_at = max(self.stand_at, now + STALL_S)
 
     def answer(self, node: str, request: VoteRequest, loyal: bool, now: float) -> None:
         state = self._writer.state

@@ -20,6 +20,7 @@ from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.reserves import Reserves
 from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.stalls import STALL_S
 
 CAUGHT_UP_ENTRIES = 16
 
@@ -104,7 +105,7 @@ class Leader:
             return True
         # Replies may be waiting unread. Once is enough, or a starved leader never steps down.
         if self._excused_until is None:
-            self._excused_until = self._stalled_at + self._tuning.stall_s
+            self._excused_until = self._stalled_at + STALL_S
         return now < self._excused_until
 
     def jammed(self, is_jammed: bool, now: float) -> list[str]:

@@ -42,7 +42,7 @@ from tallyhouse.consensus.service import MemberStatus, Role, Service
 from tallyhouse.consensus.transfer import Incoming
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.writer import Writer
-from tallyhouse.patience import Patience
+from tallyhouse.stalls import STALL_S, Stalls
 
 IDENTITY_BITS = 62
 MAX_HELD_MESSAGES = 64
@@ -83,11 +83,12 @@ class Member:
         self._unfinished: Incoming | None = None
         self._installing: Save | None = None
         self._damage = stored.damage
-        self._patience = Patience()
+        self.stalls = Stalls()
+        self.stalls.look(now)
         self._is_stirred = True  # by other news than entries, their replies and their writes,
         self._has_traffic = False  # and by those
         self._contact_at = self._level_at = -math.inf
-        self._started_at = self._stepped_at = self._applied_at = self._reviewed_at = now
+        self._started_at = self._applied_at = self._reviewed_at = now
         self._load(stored, founders, random, now)
 
     def _load(self, stored: Stored, founders: Sequence[str], random: Random, now: float) -> None:
@@ -186,29 +187,28 @@ class Member:
         self._force(order, now, first_hand=True)
 
     def step(self, now: float) -> Output:
-        self._patience.look(now)
-        if now - self._stepped_at > self._tuning.stall_s + self._patience.slack_s:
+        if self.stalls.look(now):
             (self._leader or self._election).excuse_stall(now)
         self._share_patience()
         is_routine = self._has_traffic and not self._is_stirred and now < self._reviewed_at + REVIEW_S
-        self._stepped_at, self._is_stirred, self._has_traffic = now, False, False
+        self._is_stirred = self._has_traffic = False
         if is_routine := is_routine and self._hears_leader(now):
             self._reply(now)
             self._start_write(now)
         else:
             self._review(now)
         due_at = self._leader.wake_at() if self._leader else self._election.wake_at
-        slack_s = self._patience.slack_s = self.slack_s
+        slack_s = self.stalls.slack_s = self.slack_s
         if self._follower and not slack_s and self._hears_leader(now):
             due_at = min(due_at, self._follower.overdue_at)
         behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
-        self.wake_at = now if behind else min(due_at, now + self._tuning.stall_s * 0.6 + slack_s)
+        self.wake_at = now if behind else min(due_at, now + STALL_S * 0.6 + slack_s)
         return self._take_output(is_routine)
 
     def _review(self, now: float) -> None:
         self._reviewed_at = now
         asked_s = self._leader.replication.starved_s if self._leader else 0.0
-        extra_s = max(self._patience.extra_s, self._election.leeway_s(now), asked_s)
+        extra_s = max(self.stalls.extra_s, self._election.leeway_s(now), asked_s)
         if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
         if not self._leader:
@@ -288,10 +288,10 @@ class Member:
 
     def _share_patience(self) -> None:
         """Leading is the heavy work, so when cores are short only the leader may see itself stall."""
-        own_s = self._patience.extra_s
+        own_s = self.stalls.extra_s
         self._election.extra_s = max(own_s, self._follower.starved_s if self._follower else 0.0)
         if self._leader:
-            self._leader.replication.starved_s = max(self._patience.asked_s, self._machine.service.strain_s())
+            self._leader.replication.starved_s = max(self.stalls.asked_s, self._machine.service.strain_s())
 
     def _is_voting(self) -> bool:
         return self._election.membership.holds(self._placement.me, self._identity)

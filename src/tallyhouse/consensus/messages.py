@@ -35,7 +35,7 @@ class Append(_Message, frozen=True, tag="raft.append"):
     sent_at: float  # on the leader's clock, which is the only one to read it
     contact_age: float
     slack_s: float = 0.0  # how much later than usual the next beat may come
-    starved_s: float = 0.0  # and later still, as the leader keeps stalling: see patience.py
+    starved_s: float = 0.0  # and later still, as the leader keeps stalling: see stalls.py
     may_wait: bool = False  # the follower need not sync at once: see reserves.py
 
 

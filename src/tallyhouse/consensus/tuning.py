@@ -25,7 +25,6 @@ class Tuning:
     quorum_s: float = 0.3  # a leader without a majority this long steps down
     most_grace_s: float = 0.4  # more for a starved one. While a deaf one still speaks, nobody else stands.
     sole_grace_s: float = 1.5  # more while it needs a starved follower, and the rest were gone already
-    stall_s: float = 0.08  # a longer gap between steps is this process's own stall
     disk_stall_s: float = 0.25
     disk_retry_s: float = 0.2
     snapshot_retry_s: float = 2.0

@@ -91,7 +91,7 @@ class Clients(Handler):
                 link.close(Unavailable(f"node {self._front.config.name} is stopping"))
 
     def _beat(self, link: Link, now: float) -> None:
-        if link in self._following and (asked_s := self._front.mesh.patience.asked_s):
+        if link in self._following and (asked_s := self._front.mesh.stalls.asked_s):
             link.send(Stalling(asked_s))
         elif now - link.sent > BUSY_BEAT_S / 2:
             link.beat()

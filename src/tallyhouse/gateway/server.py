@@ -22,8 +22,8 @@ from tallyhouse.gateway.results import ResultQueue
 from tallyhouse.liveness.listing import LATE_S
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.view import CATALOG, WORKER_PORT, View
-from tallyhouse.patience import STALL_S
 from tallyhouse.periods import EARLY_S, next_multiple
+from tallyhouse.stalls import STALL_S
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.calls import Recall
 from tallyhouse.wire.census import CENSUS_S
@@ -44,7 +44,7 @@ class Server:
         self.mesh = Mesh(config, "gateway", index)
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
-        connections = self.core.connections
+        connections, self.mesh.stalls = self.core.connections, self.core.stalls
         listener = listen_tcp(config.listen(WORKER_PORT), shared=True)
         self.sockets = Sockets(
             listener, config.server_tls, self.core.numbers, connections.connect, connections.close_all
@@ -52,7 +52,7 @@ class Server:
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row
-        self._ran_at = math.inf  # as of the last write to workers
+        self._admitted_at = -math.inf  # when leaders were last told of a stall
         self._census_at = 0.0
         self._census_links: set[Link] = set()  # that had the last one
         self._turns = itertools.count()  # among a shard's followers
@@ -109,7 +109,7 @@ class Server:
         while True:
             before = monotonic()
             await next_beat(CENSUS_S)
-            if monotonic() - before < 2 * CENSUS_S:  # after a stall of our own, the links have yet to be read
+            if self.mesh.stalls.frozen_at(monotonic()) < before:  # or the links have yet to be read
                 self.open_or_close()
             if self._siblings < self._config.gateways:
                 self._ask_for_siblings()
@@ -133,7 +133,7 @@ class Server:
         if self.stopping or node is None or node.leaving:
             rebalancer.close_up(f"node {name} is shutting down", at_once=False)
         else:
-            looks = ADRIFT_LOOKS + self.mesh.patience.extra_s // CENSUS_S
+            looks = ADRIFT_LOOKS + self.mesh.stalls.extra_s // CENSUS_S
             is_adrift = self._unled >= looks or bool(self._unled and self.core.connections.shut)
             rebalancer.close_up(f"node {name} reaches no leader" if is_adrift else "", at_once=True)
 
@@ -141,8 +141,8 @@ class Server:
         """Returns when it began, and how many connections it read."""
         core, sockets, now = self.core, self.sockets, monotonic()
         self._wake.clear()
-        self.mesh.patience.look(now)
-        core.relays.stalled_s = self.mesh.patience.extra_s
+        self.mesh.stalls.look(now)
+        core.relays.stalled_s = self.mesh.stalls.extra_s
         sockets.is_stalling = bool(core.relays.stalled_s)
         self._write()  # a refusal made between steps must not reach its number's next owner
         reads = sockets.poll(now)
@@ -155,13 +155,13 @@ class Server:
         self._admit_stall()
         self._write()
         self._admit_stall()
-        self.mesh.patience.slack_s = core.slack_s
+        core.stalls.slack_s = core.slack_s
         return now, len(reads)
 
     def _admit_stall(self) -> None:
         """Workers stay while they are written to, so leaders must not have heard from us much earlier."""
-        ran_at, self._ran_at = self._ran_at, monotonic()
-        if self._ran_at - ran_at > STALL_S + self.mesh.patience.slack_s:
+        if (stalled_at := self.core.stalls.stalled_at(monotonic())) > self._admitted_at + STALL_S:
+            self._admitted_at = stalled_at
             for (group, _), link in self.mesh.links.items():
                 if group != CATALOG:
                     link.send(Slow())
@@ -169,7 +169,7 @@ class Server:
     def _send_census(self) -> None:
         """From the pump, since a timer of its own would wait several steps of a starved gateway."""
         census = self.core.census(monotonic())
-        census.siblings, census.is_starved = self._siblings, self.mesh.patience.is_starved
+        census.siblings, census.is_starved = self._siblings, self.mesh.stalls.is_starved
         links = [link for (group, _), link in self.mesh.links.items() if group == CATALOG]
         for link in links:
             link.send(census if link in self._census_links else self.core.census_taker.for_new_link(census))

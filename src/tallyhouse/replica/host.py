@@ -64,6 +64,7 @@ class Host:
         elif not stored.proven and not founders:
             log.info("group %d: the disk may be new or old, so it votes once its peers confirm it", group)
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
+        self.stalls = self._member.stalls
         # The member has at most one job of each kind in flight, which bounds these queues.
         self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
         self._appender = Appender()

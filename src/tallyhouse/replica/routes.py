@@ -119,7 +119,7 @@ class Routes:
             if leader.sessions[name].is_resting and not (forwarded or self._is_probed(name, now)):
                 continue
             probing, heard = route.probing, self._heard(name)
-            extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.patience.extra_s
+            extra_s = leader.sessions[name].extra_patience_s + self._replica.mesh.stalls.extra_s
             quiet_s = usual_s + extra_s + leader.sessions[name].leeway_s
             if probing and self._follow_answers(name, probing, heard, extra_s):
                 continue
@@ -142,7 +142,7 @@ class Routes:
         now, node, probing = monotonic(), name[1], self._routes[name].probing
         if not probing or probing.answers or probing.at < self._heard(name):
             return False
-        lately = now - NODE_HEARD_S - self._replica.mesh.patience.extra_s
+        lately = now - NODE_HEARD_S - self._replica.mesh.stalls.extra_s
         heard = (link.heard > lately for link in self._replica.links if link.greeting.node == node)
         witnesses = sum(now - at >= ANSWER_S for at in probing.witnesses)
         return self._make_majority(witnesses) and node != self._replica.config.name and not any(heard)

@@ -26,7 +26,6 @@ from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, lis
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
-STALL_S = 0.06  # a leader that wakes later than this has not been listening
 _RAFT = frozenset(get_args(Message))
 
 log = logging.getLogger(__name__)
@@ -61,6 +60,7 @@ class Server(Handler):
             self._send,
             self._flush,
         )
+        self.mesh.stalls = self.host.stalls
         self.host.set_slowness(self.mesh.view.slowness)
 
     def set_view(self, view: View) -> None:
@@ -101,7 +101,6 @@ class Server(Handler):
 
     def notice(self, link: Link, message: Any) -> None:
         if type(message) in _RAFT:
-            self.mesh.patience.look(monotonic())  # no flush follows a routine step
             self.host.receive(link.greeting.node, message)
         else:
             self.app.notice(link, message)
@@ -128,8 +127,7 @@ class Server(Handler):
             before = monotonic()
             await self._beats.next(period_s)
             now = monotonic()
-            if now - before > period_s + STALL_S:
-                self._listening_since = now
+            self._listening_since = max(self._listening_since, self.mesh.stalls.stalled_at(now))
             self._note_silences(before, min(now - before, period_s))
             if self.app.leading is not None:
                 self.app.beat()
@@ -149,7 +147,7 @@ class Server(Handler):
                 if now - link.sent > PROBE_S / 2:
                     link.beat()
                     self._tell(link)
-                if now - link.heard > DEAD_S and now - before <= 2 * PROBE_S:
+                if now - link.heard > DEAD_S and self.mesh.stalls.frozen_at(now) < before:
                     link.close()
 
     async def hand_over(self) -> None:
@@ -185,8 +183,6 @@ class Server(Handler):
             link.send(message)
 
     def _flush(self) -> None:
-        self.mesh.patience.look(monotonic())
-        self.mesh.patience.slack_s = self.host.slack_s
         term, jam = self.app.leading, self.host.jam(monotonic())
         is_resting = term is not None and self.host.slack_s > 0
         if term != self._told:
@@ -204,7 +200,7 @@ class Server(Handler):
 
     @property
     def _unheard_s(self) -> float:
-        return UNHEARD_S + self.mesh.patience.extra_s
+        return UNHEARD_S + self.mesh.stalls.extra_s
 
     def _note_silences(self, since: float, listened_s: float) -> None:
         """They add up across stalls. A gateway keeps its workers while any leader claims to hear it."""

@@ -438,7 +438,7 @@ class ShardApp(App):
 
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disk_refusal()
-        extra_s = self.replica.mesh.patience.extra_s
+        extra_s = self.replica.mesh.stalls.extra_s
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
         is_starved |= self._follows_a_pressed_leader and self._strain.is_saturated
         links = self.replica.mesh.links.items()

@@ -2,7 +2,7 @@
 
 import math
 
-from tallyhouse.patience import MOST_EACH_S
+from tallyhouse.stalls import MOST_EACH_S
 
 STARVED_LEADER_S = 0.4  # of patience that its stalls have earned, at which a leader makes way,
 TENURE_S = 5.0  # if it has led for this long
@@ -17,7 +17,7 @@ class Starvation:
         self._starved_leading_at = -math.inf
 
     def is_unfit(self, extra_s: float, is_leading: bool, now: float) -> bool:
-        """`extra_s` is the process's own, from patience.py."""
+        """`extra_s` is the process's own, from stalls.py."""
         if not is_leading:
             self._led_since = math.inf
             return extra_s > MOST_EACH_S or now - self._starved_leading_at < MEMORY_S

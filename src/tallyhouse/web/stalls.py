@@ -8,8 +8,9 @@ import math
 import select
 from time import monotonic
 
+from tallyhouse.stalls import FREEZE_S
+
 TICK_S = 0.05
-STALL_S = 0.5  # without a tick
 
 
 class Stalls:
@@ -49,6 +50,6 @@ class Stalls:
 
     def _look(self) -> None:
         now = monotonic()
-        if now - self._looked_at > STALL_S:
+        if now - self._looked_at > FREEZE_S:
             self.note()
         self._looked_at = now

@@ -22,6 +22,7 @@ from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
 from tallyhouse.liveness.detector import CAP_S
 from tallyhouse.liveness.listing import DESERTED_S
+from tallyhouse.stalls import Stalls
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.census import LAGGING_RELAYS, LiveWorkers
@@ -30,7 +31,6 @@ from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
 LAG_S = 0.1  # past the time that a relay promised, its link lags
-STALL_S = 0.2  # between two of this gateway's steps, that can make a link's bytes seem late
 # A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
 # greetings would make the next one late too.
 USUAL_LATENESS_S = 0.03
@@ -92,7 +92,7 @@ class Rhythm(NamedTuple):
 
 
 class Relays:
-    def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets) -> None:
+    def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets, stalls: Stalls) -> None:
         self.hellos: dict[int, wire.LinkHello] = {}  # by the connection of each link
         self.due_at = math.inf  # when a link must next be written to
         self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
@@ -102,7 +102,7 @@ class Relays:
         self.strays = _NOBODY  # direct workers that should get only the seats that no other can take
         self._planned = -math.inf
         self._reads = -math.inf, -math.inf  # when the last two were
-        self._numbers, self._roster, self._tickets = numbers, roster, tickets
+        self._numbers, self._roster, self._tickets, self._stalls = numbers, roster, tickets, stalls
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
         self._members = np.zeros((self._link_numbers.limit, limits.RELAY_WORKERS + 1), "u2")
@@ -203,7 +203,7 @@ class Relays:
         workers = roster.done, roster.received, roster.leaving, self._flags, roster.detector.heard
         links = self._link_at, self._links, self._members
         in_use = self._links[: self._link_numbers.top]
-        late_before = in_use["arrived_late"].copy() if now > self._flushed + STALL_S else None
+        late_before = in_use["arrived_late"].copy() if self._stalls.stalled_at(now) > self._flushed else None
         if now > self._reads[1]:
             self._reads = self._reads[1], now
         taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, *self._reads))
