@@ -153,7 +153,9 @@ def test_a_jobs_only_attempt_stays_in_the_base_if_its_worker_is_back_without_it(
 
 
 @pytest.mark.parametrize("fault", [*FAULTS, lambda bench, worker: worker.hang_up()])
-def test_a_failed_seat_that_the_floor_needs_awaits_a_missing_worker(fault):
+@pytest.mark.parametrize("named", [supply.NAMED_WORKERS, 0])
+def test_a_failed_seat_that_the_floor_needs_awaits_a_missing_worker(monkeypatch, fault, named):
+    monkeypatch.setattr(supply, "NAMED_WORKERS", named)
     bench = Bench(fanout=1, deadline=60, patience=8)
     [failing] = bench.hire("b", value=FAIL)
     bench.submit()

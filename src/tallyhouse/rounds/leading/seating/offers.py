@@ -133,9 +133,8 @@ class Offers:
         spec = open_round.round.spec
         if not unmet or labels.fresh.bit_count() >= spec.floor_count:
             return False
-        return bool(
-            self._unseated(open_round).absentees or self.sessions.missing(open_round.need, spec.patience_s)
-        )
+        missing = self.sessions.missing(open_round.need, spec.patience_s)
+        return missing is None or bool(missing or self._unseated(open_round).absentees)
 
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
