@@ -9,12 +9,12 @@ from tests.relay.bench import STEP_S, Machine
 
 
 class Counted:
-    """A machine of four workers, and a catalog replica that hears both of its gateways."""
+    """A machine of workers, and a catalog replica that hears both of its gateways."""
 
-    def __init__(self):
-        self.machine = Machine()
+    def __init__(self, workers=4):
+        self.machine = Machine(workers)
         self._count, self._census_at = LiveCount(self.machine.now), self.machine.now
-        assert self.run(1)[-1] == 4
+        assert self.run(1)[-1] == workers
 
     def run(self, seconds):
         machine, counts = self.machine, []
@@ -89,3 +89,13 @@ def test_a_machine_that_thaws_after_long_returns_to_the_count_and_never_makes_it
     counted.run(3)
     counted.machine.frozen -= frozen
     assert None not in counted.run(2)
+
+
+def test_a_link_that_was_late_before_it_had_workers_casts_no_doubt_on_their_deaths():
+    counted = Counted(workers=0)
+    counted.starve(1.4, 0.1, turns=1)
+    number = counted.machine.join()
+    assert counted.run(0.5)[-1] == 1
+    counted.machine.frozen |= {"relay", number}
+    counts = counted.run(2)
+    assert None not in counts and counts[-1] == 0

@@ -125,7 +125,8 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         size_t at = span.start, link = AT(link_at, uint16_t, span.connection);
         REQUIRE(link < COUNT(links, Link));
         AT(links, Link, link).arrived = now;
-        if (now > AT(links, Link, link).promised + LATE_S) AT(links, Link, link).arrived_late = now;
+        int has_workers = AT(links, Link, link).top != 0; /* or it has no news that could be late */
+        if (has_workers && now > AT(links, Link, link).promised + LATE_S) AT(links, Link, link).arrived_late = now;
         const char *fault = NULL;
         Header header;
         char *payload;
