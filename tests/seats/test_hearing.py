@@ -130,3 +130,17 @@ def test_seats_stay_in_the_base_while_a_lost_node_may_be_serving_another_shard(s
     bench.nodes["a"].recover()
     bench.run(2)
     assert [seal.fresh for seal in bench.seals] == ([3, 3] if sign in ("majority", "hearsay") else [2, 2])
+
+
+@pytest.mark.parametrize("is_known_sent", [False, True])
+def test_a_jobs_only_attempt_is_not_written_off_while_a_split_may_hide_its_worker(is_known_sent):
+    bench = Bench(fanout=3, deadline=30, floor=0.1, attempts=1)
+    bench.surroundings.members, bench.surroundings.groups = "abc", ["a", "bc"]
+    bench.surroundings.silent_s = lambda node: 5.0 * bench.nodes[node].lagging
+    bench.hire("abc", work_s=1)
+    bench.nodes["a"].lagging = not is_known_sent
+    bench.submit()
+    split_off_a(bench, 5, False)
+    bench.nodes["a"].recover()
+    bench.run(1)
+    assert [seal.fresh for seal in bench.seals] == [3]

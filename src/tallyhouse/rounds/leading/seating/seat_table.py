@@ -348,7 +348,7 @@ class SeatTable:
         self._zones = self.zones()
         share, self._union = self.shares.pop(session), None
         self.waits.await_lost(share.running | share.queued, lost_at)
-        self._parted |= share.running
+        self._parted |= share.running | share.queued
         self._undated |= share.running | share.queued | share.behind_relays
         return True
 
@@ -398,7 +398,7 @@ class SeatTable:
             )
         in_doubt = self._verdicts.after(outlook.horizon) | self.waits.reserved(outlook)
         if outlook.is_split:
-            in_doubt |= self._parted & attempts.taken
+            in_doubt |= self._parted & (attempts.taken | attempts.spent)
         in_doubt = (self.seats if outlook.outage else in_doubt) & ~union.queued
         doubted |= in_doubt & offered
         if outlook.taking_over:
