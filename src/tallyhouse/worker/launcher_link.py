@@ -129,8 +129,15 @@ def _pipe() -> tuple[FileIO, FileIO]:
     return private(FileIO(reads, "r")), private(FileIO(writes, "w"))
 
 
+def interpreter(module: str, descriptor: int) -> list[str]:
+    """The command that calls that module's `main`, with this interpreter's options and search path."""
+    options = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]
+    options += ["-u"] if getattr(sys.stdout, "write_through", False) else []
+    return [sys.executable, *options, "-c", _BOOT.format(module), str(descriptor), *map(str, sys.path)]
+
+
 def _start(link: int, as_number: int) -> int:
-    """With this interpreter's options and search path, and its output wherever the program has sent that.
+    """With its output wherever the program has sent that.
 
     The program's other descriptors are useless there. So a number that a handler has kept is no other file's.
     """
@@ -142,16 +149,7 @@ def _start(link: int, as_number: int) -> int:
     copies.append((os.POSIX_SPAWN_DUP2, link, as_number))  # a copy, unlike the original, outlasts the exec
     for number in open_descriptors() - {0, 1, 2, as_number}:
         copies.append((os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_PATH, 0))
-    options = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]
-    options += ["-u"] if getattr(sys.stdout, "write_through", False) else []
-    argv = [
-        sys.executable,
-        *options,
-        "-c",
-        _BOOT.format(launcher.__name__),
-        str(as_number),
-        *map(str, sys.path),
-    ]
+    argv = interpreter(launcher.__name__, as_number)
     return posix.posix_spawn(argv[0], argv, os.environ, file_actions=copies, setsigmask=launcher.HELD_SIGNALS)
 
 

@@ -9,19 +9,17 @@ import os
 import select
 import threading
 import time
-import traceback
 from contextlib import suppress
 from io import BufferedReader, BufferedWriter, FileIO
 from pathlib import Path
 
 from msgspec import Struct
 
-from tallyhouse.errors import Invalid
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker import redaction
 from tallyhouse.worker.calls import call_plain
 from tallyhouse.worker.hooks import call_hook
-from tallyhouse.worker.isolation import logs, messages, randomness
+from tallyhouse.worker.isolation import imports, logs, messages, randomness
 from tallyhouse.worker.isolation.messages import Done, Leave, Loaded, Run
 from tallyhouse.worker.isolation.open_files import OpenFiles
 from tallyhouse.worker.isolation.parcel import Parcel
@@ -81,14 +79,8 @@ class Process:
         try:
             with no_serving():
                 self._handler, self._hooks = self._parcel.open()
-        except Invalid as error:
-            return str(error)
-        except BaseException:
-            return (
-                f"a fresh interpreter could not load it:\n{traceback.format_exc(-3)}"
-                "Define what is missing in a module that can be imported, or make it in a hook with "
-                "@worker.on_start(per_process=True)"
-            )
+        except BaseException as error:
+            return imports.explain(error)
         logs.follow(self._log_setup, ends.logs)
         randomness.reseed()
         return ""

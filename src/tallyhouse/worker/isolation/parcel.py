@@ -1,38 +1,27 @@
 """All that a fresh interpreter needs to run a handler as the worker's program would."""
 
-import csv
-import decimal
-import locale
-import multiprocessing
-import socket
 import sys
-import tempfile
-import warnings
 from contextlib import suppress
-from functools import partial
-from importlib import import_module
-from importlib.machinery import ModuleSpec
 from pickle import PickleBuffer
 from types import ModuleType
-from typing import Any, cast
 
 import cloudpickle
-import numpy as np
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import imports, pickling, setup_calls
-from tallyhouse.worker.isolation.pickling import Pickled, Unsendable
-from tallyhouse.worker.isolation.reach import Reach, own_modules
-from tallyhouse.worker.isolation.variables import Capture, Restore, Unsent
+from tallyhouse.worker.isolation import native, outline, pickling
+from tallyhouse.worker.isolation.changes import Change, Comparison, Holders, Owner
+from tallyhouse.worker.isolation.imports import Imports
+from tallyhouse.worker.isolation.reach import Reach, is_library, is_the_scripts, own_modules, package_of
+from tallyhouse.worker.isolation.renewal import Unsendable
 
 COPIES_BYTES = 2 << 30  # the most that the copies of the program's data may take, over all processes
 _SMALL_BYTES = 1 << 20
 
 _OWN_CURE = (
     "Make it in the handler, or in a hook with @worker.on_start(per_process=True), so that each process has "
-    'its own. For one log, open it there with "a", or use `logging`. If it is a class or a '
+    'its own. Open a log with "a", or use `logging`. If it is a class or a '
     "function, define it in a module that can be imported"
 )
 _SHARED_CURE = (
@@ -56,55 +45,97 @@ class Parcel:
                 )
         script = sys.modules["__main__"]
         spare = _small_variables(script) if reach.looks_up_names else {}
-        if more := [*spare.values(), *setup_calls.modules_that_set_up(reach, own)]:
-            reach = Reach([handler, *hooks, *more], own)
-        self._modules = [name for name in sys.modules.copy() if name in reach.modules]
-        self._sources = imports.sources_of({name: own[name] for name in self._modules if name in own})
-        subclasses = list(reach.subclasses.values())
+        roots = [handler, *hooks, *spare.values()]
+        reach = Reach(roots, own) if spare else reach
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
         try:
-            self._functions = pickling.dump((handler, list(hooks), spare, subclasses), reach.places)
-            self._variables = Capture(reach, own, imports.rebound_variables(self._sources)).variables()
+            comparison, changes = self._compare(roots, reach, own)
+            contents = handler, hooks, spare, list(reach.subclasses.values()), changes, native.settings(reach)
+            self._contents = pickling.dump(contents, comparison.paths)
         except Unsendable as error:
             raise _refusal(error) from None
         finally:
             cloudpickle.unregister_pickle_by_value(script)
-        _check_size(sum(map(_share_arrays, [self._functions, *self._variables.values()])), processes)
-        setup_calls.check(handler, start_hooks, reach, own)
-        self._own = set(own)
-        self._names = {name: list(vars(own[name])) for name in self._sources}
-        self._places = list(reach.places.values())
-        self._script: dict[str, object] = {
-            name: vars(script)[name] for name in ("__file__", "__package__") if name in vars(script)
-        }
-        if script.__spec__:  # by which `multiprocessing` finds it
-            self._script["__spec__"] = ModuleSpec(script.__spec__.name, None)
-        self._settings = _settings()
+        self._contents.buffers[:] = map(PickleBuffer, self._contents.buffers)  # sent apart from the rest
+        _check_size(len(self._contents.data), processes)
+        native.check(handler, start_hooks, reach, own)
+
+    def _compare(
+        self, roots: list[object], reach: Reach, own: dict[str, ModuleType]
+    ) -> tuple[Comparison, list[Change]]:
+        """A change may lead to further modules, as a plugin does that has registered itself."""
+        named = reach.packages
+        while True:
+            self._imports = Imports(reach, own)
+            self._modules, fresh = self._imports.rehearse()
+            comparison = Comparison(self._modules, fresh, own, reach.names)
+            self._uncopied: list[tuple[Change, str]] = []
+            changes = [
+                Change((name,), key, None, (value,))
+                for name in reach.modules.keys() - self._modules
+                for key, value in vars(reach.modules[name]).copy().items()
+                if is_the_scripts(value) and key in reach.names
+            ]
+            for owner in {**comparison.changes, **comparison.held}:
+                changes += self._copied(
+                    comparison, owner, owner[1] in reach.names if owner[1] else package_of(owner[0]) in named
+                )
+            roots = [*roots, *(change.new for change in changes)]
+            known = {*self._modules, *reach.modules, *reach.packages}
+            reach = Reach(roots, own)
+            if not any(
+                is_library(name) and pickling.is_imported(name)
+                for name in {*reach.modules, *reach.packages} - known
+            ):
+                return comparison, changes
+
+    def _copied(self, comparison: Comparison, owner: Owner, is_used: bool) -> list[Change]:
+        """All of its changes or none, since they may depend on each other."""
+        changes, (module, variable) = comparison.changes[owner], owner
+        import os
+
+        if os.environ.get("DBG"):
+            for c in changes:
+                print(
+                    "CH",
+                    owner,
+                    str(c.holder[1:])[:90],
+                    c.key,
+                    str(type(c.new is ... or c.new[0])),
+                    file=sys.stderr,
+                )
+        change = None
+        try:
+            comparison.check(owner)
+            for change in changes:
+                pickling.dump(change.new, comparison.paths)
+        except Unsendable as error:
+            error.variable = f"{module}.{variable}".rstrip(".")
+            if os.environ.get("DBG"):
+                print(
+                    "UNCOPIED", is_used, owner, change and (change.holder, change.key), error, file=sys.stderr
+                )
+            if variable and is_used:
+                raise
+            return []
+        return changes
 
     def open(self) -> tuple[Handler, list[Hook]]:
-        sys.modules["__main__"] = sys.modules["__mp_main__"] = script = ModuleType("__main__")
-        vars(script).update(self._script)
-        self._kept = script  # so that the exit clears its variables in order, which closes its files
-        for change, *args in self._settings:
-            change(*args)
-        sys.meta_path.insert(0, imports.Finder(self._sources))
-        guard = imports.Guard(self._own)
-        if self._own:
-            sys.addaudithook(guard.hear)
-        try:
-            with guard.appending_nothing():
-                for name in self._modules:
-                    import_module(name)
-            self._restore = restore = Restore(self._variables, self._places)
-            for name, keys in self._names.items():
-                restore.keep_only(sys.modules[name], keys)
-            restore.all()
-            handler, hooks, spare, _subclasses = pickling.load(self._functions, restore.find)
-        except Unsendable as error:
-            raise _refusal(error) from None
-        if guard.refusal:
-            raise guard.refusal
-        vars(script).update(spare)
+        self._imports.run()
+        self._holders = holders = Holders(outline.Reader(self._modules, self._imports.own))
+        handler, hooks, spare, self._subclasses, changes, settings = pickling.load(
+            self._contents, holders.find
+        )
+        wanted = [
+            (holders.find(change.holder), change)
+            for change in changes
+            if holders.is_as_expected(change) or change.was is None or change.holder[0] in self._imports.own
+        ]
+        for holder, change in wanted:
+            outline.put(holder, change.key, change.new)
+        for setter, *args in settings:
+            setter(*args)
+        vars(sys.modules["__main__"]).update(spare)
         return handler, hooks
 
 
@@ -124,14 +155,6 @@ def _refusal(error: Unsendable) -> Invalid:
     return Invalid(f"it uses {what}, and another process cannot share that. {cure}")
 
 
-def _share_arrays(state: Pickled | Unsent) -> int:
-    """Marks its arrays to be sent apart from the rest. Returns the size of that rest."""
-    if isinstance(state, Unsent):
-        return sum(map(_share_arrays, state.parts.values()))
-    state.buffers[:] = map(PickleBuffer, state.buffers)
-    return len(state.data)
-
-
 def _check_size(size_bytes: int, processes: int) -> None:
     if size_bytes * processes > COPIES_BYTES:
         raise Invalid(
@@ -139,47 +162,3 @@ def _check_size(size_bytes: int, processes: int) -> None:
             "would get a copy. Lower `slots`, keep the data in NumPy arrays, which are shared, or load or "
             "map it in a hook with @worker.on_start(per_process=True)"
         )
-
-
-def _settings() -> list[tuple[Any, ...]]:
-    """The interpreter's own, each as a function and its arguments."""
-    return [
-        (_set_argv, sys.argv),
-        (_set_authkey, bytes(multiprocessing.current_process().authkey)),  # for a manager's proxies
-        (_set_start_method, multiprocessing.get_start_method(allow_none=True)),
-        (sys.setrecursionlimit, sys.getrecursionlimit()),
-        (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
-        (socket.setdefaulttimeout, socket.getdefaulttimeout()),
-        (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
-        (csv.field_size_limit, csv.field_size_limit()),
-        (partial(np.seterr, **np.geterr()),),
-        (_set_print_options, cloudpickle.dumps(np.get_printoptions())),
-        (_set_temporary_folder, tempfile.tempdir),
-        (decimal.setcontext, decimal.getcontext()),
-        (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
-    ]
-
-
-def _set_argv(argv: list[str]) -> None:
-    sys.argv = argv
-
-
-def _set_warnings(filters: list[Any]) -> None:
-    warnings.resetwarnings()
-    cast(list[Any], warnings.filters).extend(filters)
-
-
-def _set_print_options(pickled: bytes) -> None:
-    np.set_printoptions(**cloudpickle.loads(pickled))
-
-
-def _set_temporary_folder(path: str | None) -> None:
-    tempfile.tempdir = path
-
-
-def _set_authkey(key: bytes) -> None:
-    multiprocessing.current_process().authkey = key
-
-
-def _set_start_method(method: str | None) -> None:
-    multiprocessing.set_start_method(method, force=True)

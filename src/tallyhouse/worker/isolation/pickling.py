@@ -1,26 +1,20 @@
 """cloudpickle, less what it would get wrong in silence.
 
-It copies some things that only work if they are shared, and those are refused here. It also gives each
-function variables of its own, so that a handler would never see what a hook sets. Here functions keep their
-cells and their module.
+It copies some things that only work if they are shared, which `renewal` refuses. It also gives each function
+variables of its own, so that a handler would never see what a hook sets. Here functions keep their cells and
+their module.
 """
 
-import asyncio
 import builtins
-import ctypes
 import functools
+import gc
 import inspect
 import io
 import marshal
-import mmap
-import os
 import pickle
-import queue
-import socket
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import Executor
 from contextlib import suppress
 from dis import get_instructions
 from importlib import import_module
@@ -29,26 +23,13 @@ from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 import cloudpickle
-import numpy as np
-from msgspec import Struct
+import msgspec
 
-from tallyhouse.worker.isolation import caches
+from tallyhouse.worker.isolation import caches, renewal
+from tallyhouse.worker.isolation.renewal import Unsendable
 
-Place = tuple[str, str]  # a module, and a name in it
-
-OPEN_FILE, UNPICKLABLE = "open file", "that cannot be pickled"
 CACHED = type(functools.cache(int))
 _SETTINGS_BYTES = 1 << 18
-_QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
-_KINDS: list[tuple[Any, str]] = [
-    (_QUEUES, "a queue"),
-    ((type(threading.Lock()), type(threading.RLock())), "a lock"),
-    (socket.socket, "a connection"),
-    (threading.Thread, "a thread"),
-    (Executor, "a pool"),
-    (mmap.mmap, "mapped memory"),
-]
-_SHARED_BY_FORKS = {"connection", "heap", "queues", "shared_memory", "sharedctypes", "synchronize"}
 _ATTRIBUTES = "__defaults__", "__kwdefaults__", "__dict__", "__doc__", "__module__", "__qualname__"
 
 _classes: dict[int, type] = {}  # that this process has made, by the original's id
@@ -57,7 +38,6 @@ _classes: dict[int, type] = {}  # that this process has made, by the original's 
 class Pickled(NamedTuple):
     data: bytes
     buffers: list[Any]  # of arrays, which all processes share until one writes to them
-    references: set[Place]
 
     @property
     def is_small(self) -> bool:
@@ -65,17 +45,8 @@ class Pickled(NamedTuple):
         return len(self.data) + sum(map(len, self.buffers)) <= _SETTINGS_BYTES
 
 
-class Unsendable(Exception):
-    """`is_shared` if it is there to be shared, so that a process could not do with one of its own."""
-
-    def __init__(self, what: str, is_shared: bool = False, variable: str | None = None) -> None:
-        super().__init__(what)
-        self.what, self.is_shared = what, is_shared
-        self.variable = variable  # that holds it
-
-
-def dump(value: object, places: Mapping[int, Place]) -> Pickled:
-    """Objects in `places`, by id, are sent as references."""
+def dump(value: object, places: Mapping[int, object] = {}) -> Pickled:
+    """An object whose id is in `places` is sent as its place."""
     pickler = _Pickler(places)
     try:
         return pickler.pickled(value)
@@ -89,7 +60,7 @@ def dump(value: object, places: Mapping[int, Place]) -> Pickled:
         raise error
 
 
-def load(pickled: Pickled, find: Callable[[Place], object]) -> Any:
+def load(pickled: Pickled, find: Callable[[Any], object]) -> Any:
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, place: Any) -> object:
             return find(place)
@@ -126,11 +97,13 @@ def globals_of(function: FunctionType) -> dict[str, object]:
     return {name: function.__globals__[name] for name in names if name in function.__globals__}
 
 
-def cached_object(function: Any) -> list[object]:
-    """What a cached function with no parameters has returned, which the program may have changed since."""
-    is_held = type(function) is CACHED and function.cache_info().currsize == 1
-    is_plain = is_held and type(function.__wrapped__) is FunctionType
-    return [function()] if is_plain and not inspect.signature(function).parameters else []
+def cached_entries(function: Any) -> list[caches.Entry]:
+    """Plain data, or the one small object of a `settings()`. Each process works out any other result again."""
+    is_held = function.cache_info().currsize == 1 and type(function.__wrapped__) is FunctionType
+    with suppress(Unsendable):
+        if is_held and not inspect.signature(function).parameters:
+            return [((), {}, function())] * _Pickler({}, follows_functions=False).pickled(function()).is_small
+    return list(caches.entries(function))
 
 
 class _Call:
@@ -144,11 +117,10 @@ class _Call:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, places: Mapping[int, Place], follows_functions: bool = True) -> None:
+    def __init__(self, places: Mapping[int, object], follows_functions: bool = True) -> None:
         self._file, self._buffers = io.BytesIO(), list[Any]()
         super().__init__(self._file, 5, lambda buffer: self._buffers.append(buffer.raw()))
         self._places = places
-        self._references: set[Place] = set()
         self._follows_functions = follows_functions
         self._namespaces: dict[int, dict[str, object]] = {}  # that are no module's, by the original's id
         self._last: object = None
@@ -160,32 +132,38 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         except Unsendable:
             raise
         except Exception as error:
-            raise Unsendable(f"a {type(self._last).__name__} {UNPICKLABLE} ({error})") from None
-        return Pickled(self._file.getvalue(), self._buffers, self._references)
+            raise Unsendable(f"a {type(self._last).__name__} that cannot be pickled ({error})") from None
+        return Pickled(self._file.getvalue(), self._buffers)
 
-    def persistent_id(self, value: object) -> Place | None:
-        if place := self._places.get(id(value)):
-            self._references.add(place)
-        return place
+    def persistent_id(self, value: object) -> object:
+        return self._places.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
         self._last, kind = value, type(value)
-        if value is os.environ:
-            return getattr, (os, "environ")
-        for name in "stdout", "stderr":
-            if value is getattr(sys, name) or value is getattr(sys, f"__{name}__"):
-                return getattr, (sys, name)
-        _refuse_the_unshareable(value)
+        if renewed := renewal.reduce(value):
+            return renewed
         if kind is CodeType:  # whole, with the file's name for tracebacks
             return marshal.loads, (marshal.dumps(value),)
         if kind is CellType:
             with suppress(ValueError):  # it is empty
                 return _new_cell, (), [value.cell_contents], None, None, _fill_cell
             return _new_cell, ()
-        if kind is FunctionType and not is_found_by_name(value):
+        if kind is FunctionType and not self._is_imported(value):
             return self._reduce_function(value) if self._follows_functions else (int, ())
         if kind is CACHED and not is_found_by_name(value):
-            return self._reduce_cached(value)
+            entries = cached_entries(value) if self._follows_functions else []
+            return (
+                _new_cached,
+                (value.__wrapped__, value.cache_parameters()),
+                entries or None,
+                None,
+                None,
+                caches.fill,
+            )
+        if kind is type(msgspec.Struct) and not is_found_by_name(value):  # its copy would have no fields
+            return _reduce_struct(value)
+        if issubclass(kind, threading.local):
+            return _reduce_local(value)
         if kind is WeakKeyDictionary:
             return kind, (), None, None, iter(list(value.items()))
         if kind is functools.cached_property:  # it has a lock, before Python 3.12
@@ -195,14 +173,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _new_class, (id(value), *reduced[:2]), *reduced[2:]
         return reduced
 
-    def _reduce_cached(self, function: Any) -> tuple[object, ...]:
-        made = function.__wrapped__, function.cache_parameters()
-        entries = list(caches.entries(function))
-        held = cached_object(function) if self._follows_functions else []
-        with suppress(Unsendable):  # each process makes its own client or model
-            if held and _Pickler(self._places, follows_functions=False).pickled(held).is_small:
-                entries = [((), {}, held[0])]
-        return _new_cached, made, entries or None, None, None, caches.fill
+    def _is_imported(self, function: FunctionType) -> bool:
+        """A patch may have taken the name of what it wraps. If the import had made it, it would have a place."""
+        is_patch = id(sys.modules.get(module_of(function))) in self._places
+        return (
+            is_found_by_name(function) and not is_patch and is_imported(function.__globals__.get("__name__"))
+        )
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
         space, used = function.__globals__, globals_of(function)
@@ -223,26 +199,41 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return _new_function, made, (used, attributes), None, None, _fill_function
 
 
-def _refuse_the_unshareable(value: Any) -> None:
-    kind = type(value)
-    package, _, module = module_of(kind).partition(".")
-    if package == "multiprocessing" and module in _SHARED_BY_FORKS:
-        raise Unsendable(f"a multiprocessing {kind.__name__}", is_shared=True)
-    if kind is type(Struct) and not is_found_by_name(value):  # its copy would have no fields
-        raise Unsendable(f"the msgspec class {value.__name__}")
-    if issubclass(kind, io.IOBase) and kind not in (io.StringIO, io.BytesIO):
-        overwrites = getattr(value, "mode", "") in ("r+", "rb+", "r+b")
-        name = getattr(value, "name", None)
-        raise Unsendable(
-            f"the {OPEN_FILE} {name}" if isinstance(name, str) else f"an {OPEN_FILE}", overwrites
-        )
-    while issubclass(type(value), np.ndarray | memoryview):  # a copy would lose what is written to it
-        value = value.obj if isinstance(value, memoryview) else value.base
-    if issubclass(type(value), ctypes.Array) and hasattr(value, "_wrapper"):
-        raise Unsendable("a multiprocessing Array", is_shared=True)
-    for kinds, what in _KINDS:
-        if issubclass(type(value), kinds):
-            raise Unsendable(what, is_shared=kinds is _QUEUES)
+def _reduce_local(value: Any) -> tuple[object, ...]:
+    """With this thread's attributes, and the arguments from which each other thread makes its own."""
+    args, named, *_ = [each for each in gc.get_referents(value) if type(each) in (tuple, dict)] + [{}]
+    named = {key: each for key, each in named.items() if type(key) is str}
+    return functools.partial(type(value), **named), args, dict(value.__dict__)
+
+
+def _reduce_struct(kind: Any) -> tuple[object, ...]:
+    """Its types and methods come later, since they may name the class."""
+    fields, config = msgspec.structs.fields(kind), kind.__struct_config__
+    options = {name: getattr(config, name) for name in dir(config) if not name.startswith("_")}
+    options |= {"bases": kind.__bases__, "module": kind.__module__}
+    own = [each for each in fields if each.name in inspect.get_annotations(kind)]
+    options["kw_only"] = any(each.name not in kind.__match_args__ for each in own)
+    body = {
+        name: each
+        for name, each in vars(kind).items()
+        if name not in kind.__struct_fields__ and (not name.startswith("__") or type(each) is FunctionType)
+    }
+    made = [(each.name, each.default, each.default_factory, each.encode_name) for each in own]
+    body |= {"__annotations__": {each.name: each.type for each in own}, "__doc__": kind.__doc__}
+    return (
+        _new_class,
+        (id(kind), _new_struct, (kind.__name__, made, options, "__post_init__" in body)),
+        (None, body),
+    )
+
+
+def _new_struct(name: str, fields: list[Any], options: dict[str, Any], has_post_init: bool) -> type:
+    field: Any = msgspec.field
+    made = [
+        (key, Any, field(default=value, default_factory=make, name=to)) for key, value, make, to in fields
+    ]
+    body = {"__post_init__": lambda self: self.__post_init__()} if has_post_init else {}
+    return msgspec.defstruct(name, made, namespace=body, **options)
 
 
 def is_found_by_name(function: Any) -> bool:

@@ -1,15 +1,20 @@
-"""The calls that the program made before its start, whose effect no copy of its variables carries.
+"""Set-up that no variable shows, since native code keeps it.
 
-A library keeps its state where it likes, native code included, so the calls are read from the program's code.
-One whose result is dropped was made for its effect. If it went to a library that the handler uses, each
-process must make it too, or the program must say that once is enough.
+The usual settings are read and set again. Any other shows only in the program's code, as a call of a library's
+native function whose result is dropped. Each process must make that too, or the program say that once is enough.
 """
 
+import csv
+import decimal
 import inspect
+import locale
+import multiprocessing
 import os
-import re
+import socket
 import sys
+import tempfile
 import threading
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
@@ -17,25 +22,16 @@ from functools import partial
 from itertools import pairwise
 from traceback import walk_stack
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
+
+import numpy as np
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.isolation.pickling import CACHED, is_imported, module_of, operands
-from tallyhouse.worker.isolation.reach import Reach, is_library, is_the_scripts, package_of
-from tallyhouse.worker.isolation.variables import is_plain
+from tallyhouse.worker.isolation.reach import Reach, is_library, package_of
 
-# Most calls of Python's library and NumPy act on files or on their arguments, and `parcel` carries the usual
-# settings. These are the others that keep something.
-_KEEPING = re.compile(
-    r"(calendar|codecs|copyreg|csv|gettext|mimetypes|shutil|sqlite3|urllib|xml)"
-    r"\.(set|add_|init|install|(un)?register|pickle)"
-)
-# In any library, these act on a server, a file or the terminal, which all processes have in common.
-_OUTWARD = re.compile(
-    r"get|head|post|put|request|s?echo|p?print|write|save(fig)?|(safe_)?dump|(hf_hub_|snapshot_)?download"
-)
-_CALLS, _STORES = ("CALL", "CALL_KW", "CALL_FUNCTION_EX"), ("STORE_ATTR", "STORE_SUBSCR")
+_CALLS = "CALL", "CALL_KW", "CALL_FUNCTION_EX"
 _COMPREHENSIONS = {"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"}
 
 
@@ -47,24 +43,62 @@ class Body(NamedTuple):
 
 
 class Call(NamedTuple):
-    """Or an assignment to something of a library's."""
-
     name: str  # as the program wrote it
     target: object
-    package: str  # that it goes into. Empty for the program's own code and objects.
     is_dropped: bool
     where: str
+
+
+def settings(reach: Reach) -> list[tuple[Any, ...]]:
+    """Each as a function and its arguments."""
+    found: list[tuple[Any, ...]] = [
+        (_set_authkey, bytes(multiprocessing.current_process().authkey)),  # for a manager's proxies
+        (_set_start_method, multiprocessing.get_start_method(allow_none=True)),
+        (sys.setrecursionlimit, sys.getrecursionlimit()),
+        (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
+        (socket.setdefaulttimeout, socket.getdefaulttimeout()),
+        (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
+        (csv.field_size_limit, csv.field_size_limit()),
+        (partial(np.seterr, **np.geterr()),),
+        (partial(np.set_printoptions, **np.get_printoptions()),),
+        (setattr, tempfile, "tempdir", tempfile.tempdir),
+        (decimal.setcontext, decimal.getcontext()),
+        (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
+    ]
+    if "torch" in reach.packages and (torch := sys.modules.get("torch")):
+        found += [
+            (torch.set_num_threads, torch.get_num_threads()),
+            (torch.set_default_dtype, torch.get_default_dtype()),
+            (torch.set_grad_enabled, torch.is_grad_enabled()),
+            (torch.set_float32_matmul_precision, torch.get_float32_matmul_precision()),
+        ]
+        if mode := torch.get_deterministic_debug_mode():
+            found.append((torch.set_deterministic_debug_mode, mode))
+    return found
+
+
+def _set_warnings(filters: list[Any]) -> None:
+    warnings.resetwarnings()
+    cast(list[Any], warnings.filters).extend(filters)
+
+
+def _set_authkey(key: bytes) -> None:
+    multiprocessing.current_process().authkey = key
+
+
+def _set_start_method(method: str | None) -> None:
+    multiprocessing.set_start_method(method, force=True)
 
 
 def check(handler: object, hooks: StartHooks, reach: Reach, own: Mapping[str, ModuleType]) -> None:
     once = [body._replace(is_hook=True) for body in _bodies_of(hooks.saying(None), own)]
     made = list(_calls([*_bodies_running(own), *once], own))
     said = _calls(_bodies_of([handler, *hooks.saying(True), *hooks.saying(False)], own), own)
-    settled = {id(call.target) for call in said}
+    settled = {id(call.target) for call in said} | {id(setter) for setter, *_ in settings(reach)}
     for call in made:
         if _sets_up(call, reach) and id(call.target) not in settled:
             raise Invalid(
-                f"it uses {call.package}, and its processes would miss what `{call.name}` set up "
+                f"its processes would miss what `{call.name}` set up "
                 f"({call.where}). Do that in a hook with @worker.on_start(per_process=True), "
                 "or with per_process=False if they do not need it"
             )
@@ -78,28 +112,15 @@ def check(handler: object, hooks: StartHooks, reach: Reach, own: Mapping[str, Mo
                 )
 
 
-def modules_that_set_up(reach: Reach, own: Mapping[str, ModuleType]) -> Iterator[ModuleType]:
-    """Those of the program's whose import sets up a library for the handler, which never names them."""
-    for name, module in own.items():
-        held = {_package(each, own) for each in vars(module).copy().values()} & reach.packages
-        if name not in reach.modules and any(
-            _is_foreign(each) or _KEEPING.match(f"{each}.set") for each in held
-        ):
-            calls = _calls(_body_of_module(module), own)
-            yield from [module] if any(_sets_up(call, reach) for call in calls) else []
-
-
-def _is_foreign(package: str) -> bool:
-    return is_library(package) and package not in ("", "numpy")
-
-
 def _sets_up(call: Call, reach: Reach) -> bool:
-    function = call.name.removesuffix("(...)").rpartition(".")[2]
-    if not call.is_dropped or call.package not in reach.packages or "seed" in function:  # see `randomness`
+    if not call.is_dropped or type(call.target) is not BuiltinFunctionType:
         return False
-    if _OUTWARD.fullmatch(function):
-        return False
-    return _is_foreign(call.package) or bool(_KEEPING.match(f"{call.package}.{function}"))
+    package = package_of(module_of(call.target))
+    return (
+        package in reach.packages
+        and is_imported(package)
+        and (is_library(package) or package in ("csv", "codecs"))
+    )
 
 
 def _bodies_running(own: Mapping[str, ModuleType]) -> Iterator[Body]:
@@ -142,12 +163,12 @@ def _calls(bodies: Iterable[Body], own: Mapping[str, ModuleType]) -> Iterator[Ca
             seen.add((code, code.co_filename, end))
             inner = (each for each in code.co_consts if isinstance(each, CodeType))
             waiting += [Body(each, space) for each in inner if each.co_name in _COMPREHENSIONS]
-            for call in _calls_in(body, own):
+            for call in _calls_in(body):
                 waiting += _bodies_of([call.target], own)
                 yield call
 
 
-def _calls_in(body: Body, own: Mapping[str, ModuleType]) -> Iterator[Call]:
+def _calls_in(body: Body) -> Iterator[Call]:
     """Those of a dotted name. Such a call begins at the same line and column as the name."""
     names: dict[object, list[str]] = {}
     imported = {name: sys.modules.get(name) for name in operands(body.code, "IMPORT_NAME")}
@@ -160,49 +181,14 @@ def _calls_in(body: Body, own: Mapping[str, ModuleType]) -> Iterator[Call]:
             names.get(start, []).append(step.argval)
         elif step.opname.startswith(("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")):
             names[start] = [str(step.argval)]
-        elif step.opname in (*_CALLS, *_STORES) and after.offset <= body.end and start in names:
+        elif step.opname in _CALLS and after.offset <= body.end and start in names:
             path, where = names.pop(start), f"{body.code.co_filename}, line {start[0]}"
-            name, (target, package) = ".".join(path), _resolve(path, space, own)
-            if step.opname in _CALLS:
-                is_dropped = after.opname == "POP_TOP" or (body.is_hook and after.opname == "RETURN_VALUE")
-                yield Call(f"{name}(...)", target, package, is_dropped, where)
-            elif package and not _is_carried(target, step.argval):
-                name += f".{step.argval} = ..." if step.argval else "[...] = ..."
-                yield Call(name, sys.intern(name), package, True, where)
-
-
-def _is_carried(holder: object, attribute: str | None) -> bool:
-    """Whether `variables` takes that attribute or item of a library's."""
-    if not (attribute and issubclass(type(holder), ModuleType)):
-        return type(holder) in (dict, list) and is_plain(holder)
-    value = vars(holder).get(attribute, holder)
-    return is_the_scripts(value) or (is_plain(value) and not attribute.startswith("_"))
-
-
-def _resolve(path: list[str], space: Mapping[str, Any], own: Mapping[str, ModuleType]) -> tuple[object, str]:
-    """An object that the program holds is copied with all that was done to it, whoever wrote its class."""
-    target = space.get(path[0])
-    package = _package(target, own)
-    for name in path[1:]:
-        is_module, target = type(target) is ModuleType, inspect.getattr_static(target, name, None)
-        package = package or (_package(target, own) if is_module else "")
-    return sys.intern(".".join(path)) if target is None else target, package
-
-
-def _package(value: Any, own: Mapping[str, ModuleType]) -> str:
-    if issubclass(type(value), ModuleType):
-        module = object.__getattribute__(value, "__dict__").get("__name__")
-    elif issubclass(type(value), type | FunctionType | BuiltinFunctionType):
-        module = module_of(value)
-    else:
-        return ""
-    return "" if _is_ours(module, own) else package_of(module)
+            target = space.get(path[0])
+            for name in path[1:]:
+                target = inspect.getattr_static(target, name, None)
+            is_dropped = after.opname == "POP_TOP" or (body.is_hook and after.opname == "RETURN_VALUE")
+            yield Call(f"{'.'.join(path)}(...)", target, is_dropped, where)
 
 
 def _is_ours(module: str | None, own: Mapping[str, ModuleType]) -> bool:
-    return module in own or not is_imported(module) or _is_our_folder(str(module), own)
-
-
-def _is_our_folder(module: str, own: Mapping[str, ModuleType]) -> bool:
-    spec = sys.modules[module].__spec__
-    return bool(spec and not spec.origin) and any(name.startswith(f"{module}.") for name in own)
+    return module in own or not is_imported(module)
