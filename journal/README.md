@@ -64,6 +64,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [A worker as a guest](worker-as-guest.md) | A slot is free only when its code has stopped, and a drain ends on time. | Yes |
 | [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No: replaced by [fresh interpreters](fresh-interpreters.md) |
 | [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | Yes |
+| [Copied set-up](copied-set-up.md) | Nothing of the script runs again. Clients are copied with new locks, and libraries are compared with fresh imports. | Yes |
 | [A command's replies](command-replies.md) | A process is kept for another task only if its reply repeats the task's id. | Yes |
 | [When a worker sends](holding-results.md) | Results that cannot decide a round wait to share a frame. Sending at once was built, and cost more. | Yes |
 | [Credentials in errors](credentials-in-errors.md) | The worker and the leader redact known values and known shapes. | Yes |

@@ -78,7 +78,7 @@ gave another with no error. The guess that code keeps no state, and that a handl
 Deletions, cached data and the state in decorators' closures are copied. An import that sets up one of the handler's libraries is repeated, and the text that an import appends is dropped.
 A module's native object is refused. So is a call into such a library whose result the program drops, since it was made for its effect. That also refuses harmless calls,
 until a hook says `per_process=False`. Of 25 further programs, five were refused for a health check, an `echo` or a `dump`, so calls with the usual names for requests and output now pass.
-Ten are still refused, with the cure: three set up a library, and seven use a lock, event, pool, file, client, console or msgspec class of the script's. The manual lists what this reading of the code still misses.
+Ten were still refused, with the cure: three set up a library, and seven use a lock, event, pool, file, client, console or msgspec class of the script's. [Copied set-up](copied-set-up.md) has since replaced most of this reading of the code.
 A Jupyter kernel works, but what its isolated handlers print goes to the kernel's own output and not to the cell.
 
 ## Logs

@@ -7,7 +7,7 @@ import pytest
 from tests.worker.test_own_modules import program
 
 LIBRARY = """
-import threading
+import os, threading
 headers, _hidden = {"score": 1}, bytearray([1])
 def set_up(score): _hidden[0] = score
 def score(): return _hidden[0]
@@ -21,6 +21,17 @@ class Client:
         self._lock, self._key, self._fd = threading.Lock(), str(score), -1
     def ask(self):
         return int(self._key) if self._fd == -1 else 0
+def make():
+    global Late
+    class Late: ...
+def start():
+    global _exporter
+    _exporter = threading.Thread()
+PID, hooks, by_id = os.getpid(), [], None
+config = {"pid": PID, "score": 1}
+class Proxy:
+    def __init__(self, inner): self._inner = inner
+    def __getattr__(self, name): return getattr(self._inner, name)
 class Logger:
     def __init__(self): self._sinks = []
     def add(self, path): self._sinks.append(open(path, "a"))
@@ -57,6 +68,31 @@ STALE = "{0}text('a', b=(2,)), {0}text('c')\n{0}os.environ['SCORE'] = '1'"
 SUBCLASS = "class Strict(own.Base):\n    def score(self): return 5"
 RUBRIC = "of_x = [1]\ndef find(name): return globals()['of_' + name]\ndef score_x(): return of_x[0]"
 FILLED = "own.of_x[0] = 5"
+LAZY = "def score():\n    import library\n    return library.score()"
+STRUCT = """
+import msgspec
+class Base(msgspec.Struct, tag=True, rename="camel"):
+    raw_score: int
+class Grade(Base, kw_only=True):
+    parts: list["Grade"] = []
+    def __post_init__(self): self.raw_score += 1
+    @property
+    def score(self): return self.raw_score + sum(each.score for each in self.parts)
+GRADE = b'{"type": "Grade", "rawScore": 1, "parts": [{"type": "Grade", "rawScore": 2}]}'
+"""
+LOCAL = """
+import threading
+from concurrent.futures import ThreadPoolExecutor
+class Local(threading.local):
+    def __init__(self, a, b): self.n = a + b
+local, pool = Local(1, b=1), ThreadPoolExecutor(1)
+local.n = pool.submit(abs, 3).result()
+"""
+WRAPPED = """
+import functools, library
+plain = library.score
+library.score = functools.wraps(plain)(lambda: plain() + 4)
+"""
 HOLDER = "import library\nclass Judge: ...\njudge = Judge()\njudge.client = library.Client()"
 
 # The module `own`, what the script then does, and the handler's answer to the input "x".
@@ -149,6 +185,61 @@ CHANGES = {
         "print(file=own.log, flush=True) or len(open(own.log.name).read())",
     ),
     "a hash that the program never took": ("", "", "hash(task.input) * 0 + 5"),
+    "a call to a library": ("import library", "own.library.set_up(5)", "own.library.score()"),
+    "a call whose result is kept": (LAZY, "import library\nkept = library.set_up(5)", "own.score()"),
+    "a call that no reading finds": (LAZY, "exec('import library; library.set_up(5)')", "own.score()"),
+    "a call that is a hook": (
+        "import library",
+        "worker.on_start(lambda: own.library.set_up(5))",
+        "own.library.score()",
+    ),
+    "a call on a library's object": (
+        "",
+        "from library import options\noptions.fit(5)",
+        "__import__('library').options.score * (options is sys.modules['library'].options)",
+    ),
+    "an option deep in a library": ("", "import library\nlibrary.options.score = 5", "library.options.score"),
+    "a patch that bears the name of what it wraps": (LAZY, WRAPPED, "own.score()"),
+    "a plugin that registers itself": (
+        "import library\nn = 1\nlibrary.hooks.append(lambda: n)",
+        "import library\nown.n = 5",
+        "library.hooks[0]()",
+    ),
+    "a setting beside what each import makes otherwise": (
+        "",
+        "import library, os\nlibrary.config['score'] = 5",
+        "library.config['score'] * (library.config['pid'] == library.PID == os.getpid())",
+    ),
+    "a class that a library made on demand": ("", "import library\nlibrary.make()", "library.score() + 4"),
+    "no cache of addresses": ("", "import library\nlibrary.by_id = {1 << 47: 1}", "library.by_id or 5"),
+    "a registry of Python's": (
+        "",
+        "import mimetypes\nmimetypes.add_type('a/bcd', '.zzz')",
+        "len(mimetypes.guess_type('a.zzz')[0])",
+    ),
+    "a library's logger": (
+        "import library\nlogger = library.Logger()",
+        "own.logger.add('HOME/log')\nown.logger._sinks[0].write('head')",
+        "print(file=own.logger._sinks[0]) or len(open('HOME/log').read())",
+    ),
+    "a script's client": ("", "import library\nclient = library.Proxy(library.Client(5))", "client.ask()"),
+    "a client's weak proxy": (
+        "",
+        "import library, weakref\nown = library.Model()\nown.me = weakref.proxy(own)",
+        "own.fit(5) or own.me.score",
+    ),
+    "a client's sentinel": (
+        "",
+        "import library, socket\nclient = library.Client()\nclient.timeout = socket._GLOBAL_DEFAULT_TIMEOUT",
+        "5 * (client.timeout is socket._GLOBAL_DEFAULT_TIMEOUT)",
+    ),
+    "a script's held lock and event": (
+        "",
+        "import threading\nlock, ready = threading.Lock(), threading.Event()\nlock.acquire(), ready.set()",
+        "5 * lock.acquire(False) * ready.wait(0)",
+    ),
+    "a script's pool and thread's own": ("", LOCAL, "local.n + pool.submit(lambda: local.n).result()"),
+    "a script's msgspec class": ("", STRUCT, "msgspec.json.decode(GRADE, type=Grade).score"),
     "NumPy's printing": (
         "",
         "import numpy\nnumpy.set_printoptions(precision=1)",
@@ -196,12 +287,6 @@ HASHED = "", "scores = {hash(each): 5 for each in 'xy'}", "scores.get(hash(task.
 HOOK = "per_process=True"
 # As above, and then what the error says.
 REFUSED = {
-    "a library's logger": (
-        "import library\nlogger = library.Logger()",
-        "own.logger.add(sys.argv[1] + '.log')",
-        "bool(own.logger)",
-        ["`own.logger`, which holds the open file", HOOK],
-    ),
     "native state": (
         "import sqlite3\ndata = sqlite3.connect(':memory:')",
         "own.data.execute('pragma user_version = 5')",
@@ -210,39 +295,39 @@ REFUSED = {
     ),
     "a call in the script": (
         "import library",
-        "from library import set_up\nset_up(\n    score=int('5'),\n)",
+        "from library import start\nstart(\n    *[],\n)",
         "own.library.score()",
-        ["`set_up(...)`", "main.py, line 6", HOOK],
+        ["`start(...)`", "main.py, line 6", "`library._exporter`, which holds a thread", HOOK],
     ),
     "a call that is a hook": (
         "import library",
-        "worker.on_start(lambda: own.library.set_up(5))",
+        "worker.on_start(lambda: own.library.start())",
         "own.library.score()",
-        ["`own.library.set_up(...)`", HOOK],
-    ),
-    "an option deep in a library": (
-        "",
-        "import library\nlibrary.options.score = 5",
-        "library.options.score",
-        ["`library.options.score = ...`", HOOK],
+        ["`own.library.start(...)`", HOOK],
     ),
     "a call that a hook leads to": (
-        "def configure():\n    import library\n    library.set_up(5)",
+        "def configure():\n    import library\n    library.start()",
         "from library import score\nworker.on_start(lambda: own.configure())",
         "score()",
-        ["`library.set_up(...)`", "own.py, line 3", HOOK],
+        ["`library.start(...)`", "own.py, line 3", HOOK],
     ),
     "a call in a notebook's earlier cell": (
-        "def score():\n    import library\n    return library.score()",
-        "import library\n_ih = ['', 'library.set_up(5)', 'worker.run()']",
+        LAZY,
+        "import library\nexec('library.start()')\n_ih = ['', 'library.start()', 'worker.run()']",
         "own.score()",
         ["cell 1", HOOK],
     ),
-    "a registry of Python's": (
+    "a library's native function": (
         "",
-        "import mimetypes\nmimetypes.add_type('a/b', '.zzz')",
-        "mimetypes.guess_type('a.zzz')",
-        ["`mimetypes.add_type(...)`", HOOK],
+        "import pyarrow\npyarrow.set_cpu_count(5)",
+        "pyarrow.cpu_count()",
+        ["`pyarrow.set_cpu_count(...)`", HOOK],
+    ),
+    "a native registry of Python's": (
+        "",
+        "import csv\ncsv.register_dialect('a')",
+        "csv.list_dialects()",
+        ["`csv.register_dialect(...)`", HOOK],
     ),
     "hashes of text": (*HASHED, ["main.py, line 5", "PYTHONHASHSEED=0"]),
 }
@@ -255,6 +340,21 @@ def test_what_no_copy_carries_is_refused_with_its_cure(profile, monkeypatch, wha
     with changed(profile, *case) as process:
         error = process.communicate(timeout=20)[1]
     assert [each for each in said if each not in error.partition("cannot start")[2]] == []
+
+
+@pytest.mark.parametrize(
+    ("change", "answer", "said"),
+    [
+        ("library.set_up(5)", "5", "`library.set_up(...)`"),
+        ("kept = library.start(), library.set_up(1)\nlibrary.n = 5", "library.n", "`library._exporter`"),
+    ],
+)
+def test_what_may_be_set_up_and_is_not_copied_is_logged(gateway, profile, change, answer, said):
+    with changed(profile, "", f"import library\n{change}", answer) as process:
+        gateway.accept()
+        assert gateway.ask(1)[1] == 5
+        process.terminate()
+        assert f"get nothing from {said}" in process.communicate(timeout=20)[1]
 
 
 def test_hashes_agree_once_their_seed_is_fixed(gateway, profile, monkeypatch):

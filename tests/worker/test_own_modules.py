@@ -89,14 +89,12 @@ def test_a_changed_object_is_one_object_wherever_it_was_imported(gateway, profil
         assert values.decode(gateway.ask(1)[1]) == [3, "big", 2, True, True]
 
 
-@pytest.mark.parametrize("change", ["judge.configure()", "judge.client = threading.Lock()"])
+@pytest.mark.parametrize("change", ["judge.configure()", "judge.client = socket.socket()"])
 def test_a_client_that_the_program_has_replaced_is_refused(profile, change):
-    judge = (
-        "import threading\nclient = threading.Lock()\nworker.handler('h', isolate=True)(lambda task: client)"
-    )
+    judge = "import socket\nclient = socket.socket()\nworker.handler('h', isolate=True)(lambda task: client)"
     if "configure" in change:
-        judge += "\ndef configure():\n    global client\n    client = threading.Lock()"
-    with program(profile, f"import judge, threading\n{change}\njudge.worker.run()", judge=judge) as process:
+        judge += "\ndef configure():\n    global client\n    client = socket.socket()"
+    with program(profile, f"import judge, socket\n{change}\njudge.worker.run()", judge=judge) as process:
         assert "it uses `judge.client`" in process.communicate(timeout=20)[1]
 
 
@@ -113,8 +111,12 @@ def test_a_client_that_the_program_has_replaced_is_refused(profile, change):
             "would empty or delete",
         ),
         (
-            "thing = None; worker.on_start(lambda: globals().update(thing=open('HOME/log', 'a')))",
+            "thing = None; worker.on_start(lambda: globals().update(thing=open('HOME/log')))",
             "`judge.thing`",
+        ),
+        (
+            "import socket; thing = socket.socket(socket.AF_UNIX).connect_ex('HOME/log')",
+            "would repeat its call",
         ),
         ("thing = open('HOME/log', 'r+')", "`judge.thing`"),
         ("import queue; thing = {'a': queue.SimpleQueue()}", "`judge.thing.a`, which holds a queue"),

@@ -115,8 +115,7 @@ class _Launcher:
         return False
 
     def _become_child(self) -> None:
-        os.setsid()
-        libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        lead_group()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._link.close()
@@ -139,6 +138,12 @@ class _Launcher:
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 if (number := self._numbers.pop(ended[0], None)) is not None:
                     self._tell(EXITED, number, os.waitstatus_to_exitcode(ended[1]))
+
+
+def lead_group() -> None:
+    """And die with the parent."""
+    os.setsid()
+    libc.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
 
 
 def kill_group(pid: int) -> None:

@@ -45,7 +45,7 @@ class LauncherLink:
         with theirs, drained, parcel:
             ends = [parcel.fileno(), logs, drained.fileno()]
             socket.send_fds(ours, [MESSAGE.pack(launcher.START, 0, 0)], ends)
-            self._pid = _start(theirs.fileno(), ours.fileno())
+            self._pid = start_interpreter(launcher.__name__, theirs.fileno(), ours.fileno())
         with sending, suppress(BrokenPipeError):  # `_read` will see that it has died
             _send(main, sending)
 
@@ -72,7 +72,7 @@ class LauncherLink:
     async def close(self) -> None:
         self.drain()
         self._hang_up()
-        waiter = threading.Thread(target=_wait_for, args=[self._pid], name="tallyhouse-launcher", daemon=True)
+        waiter = threading.Thread(target=wait_for, args=[self._pid], name="tallyhouse-launcher", daemon=True)
         with suppress(RuntimeError):
             waiter.start()
         give_up_at = monotonic() + _EXIT_S
@@ -129,15 +129,8 @@ def _pipe() -> tuple[FileIO, FileIO]:
     return private(FileIO(reads, "r")), private(FileIO(writes, "w"))
 
 
-def interpreter(module: str, descriptor: int) -> list[str]:
-    """The command that calls that module's `main`, with this interpreter's options and search path."""
-    options = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]
-    options += ["-u"] if getattr(sys.stdout, "write_through", False) else []
-    return [sys.executable, *options, "-c", _BOOT.format(module), str(descriptor), *map(str, sys.path)]
-
-
-def _start(link: int, as_number: int) -> int:
-    """With its output wherever the program has sent that.
+def start_interpreter(module: str, link: int, as_number: int) -> int:
+    """It calls that module's `main`, with this one's options, search path and output.
 
     The program's other descriptors are useless there. So a number that a handler has kept is no other file's.
     """
@@ -149,7 +142,16 @@ def _start(link: int, as_number: int) -> int:
     copies.append((os.POSIX_SPAWN_DUP2, link, as_number))  # a copy, unlike the original, outlasts the exec
     for number in open_descriptors() - {0, 1, 2, as_number}:
         copies.append((os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_PATH, 0))
-    argv = interpreter(launcher.__name__, as_number)
+    options = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]
+    options += ["-u"] if getattr(sys.stdout, "write_through", False) else []
+    argv = [
+        sys.executable,
+        *options,
+        "-c",
+        _BOOT.format(module),
+        str(as_number),
+        *map(str, sys.path),
+    ]
     return posix.posix_spawn(argv[0], argv, os.environ, file_actions=copies, setsigmask=launcher.HELD_SIGNALS)
 
 
@@ -163,6 +165,6 @@ def _send(main: Main, pipe: FileIO) -> None:
             left = left[pipe.write(left) :]
 
 
-def _wait_for(pid: int) -> None:
+def wait_for(pid: int) -> None:
     with suppress(ChildProcessError):
         posix.waitpid(pid, 0)

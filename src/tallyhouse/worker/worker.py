@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import weakref
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import AsyncExitStack
 from contextvars import ContextVar
 from functools import partial
@@ -22,11 +22,11 @@ from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import offshoots, own_loop, redaction
 from tallyhouse.worker.calls import Handler, is_async
-from tallyhouse.worker.children import Children, Program
+from tallyhouse.worker.children import Children
 from tallyhouse.worker.command import Command, check_command
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.isolation.program import Isolated, Lifetime
+from tallyhouse.worker.isolation.program import Lifetime, prepare
 from tallyhouse.worker.process import is_imported_by_child, log, make_room_for_files, on_sigterm
 from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
 from tallyhouse.worker.session import Session
@@ -39,6 +39,7 @@ CLOSE_S = 0.4  # the end of that, for which nothing is waited for
 LEAST_WAIT_S = 0.1
 FILES_PER_SLOT = 4  # the pipes of a process that is starting, or a handler's own connections
 
+Build = Callable[[Hub], Runner | Awaitable[Runner]]
 H = TypeVar("H", bound=Handler)
 StartHook = TypeVar("StartHook", bound=Callable[[], object])
 OutcomeHook = TypeVar("OutcomeHook", bound=Callable[[Outcome], object])
@@ -80,7 +81,7 @@ class Worker:
         self.slots = slots
         self.grace = grace
         limits.check_size("the list of tags", len(self.tags), limits.TAGS, "long")
-        self._handlers: dict[tuple[str, str | None], Callable[[Hub], Runner]] = {}
+        self._handlers: dict[tuple[str, str | None], Build] = {}
         self._start_hooks = StartHooks()
         self._isolating = False
         self._outcome_hooks: list[Callable[[Outcome], object]] = []
@@ -118,11 +119,12 @@ class Worker:
             raise Invalid("max_tasks and max_memory renew a handler's process, so they need isolate=True")
 
         def register(function: H) -> H:
-            def isolated(hub: Hub) -> Isolated:
-                return Isolated(name, function, self._start_hooks, lifetime, self.slots, hub.warn)
+            async def isolated(hub: Hub) -> Runner:
+                program = await prepare(name, function, self._start_hooks, lifetime, self.slots, hub.warn)
+                return Children(hub, program, self.grace, self._break)
 
             if isolate:
-                self._register_program(name, version, isolated)
+                self._register(name, version, isolated)
                 self._isolating = True
             elif is_async(function):
                 self._register(name, version, partial(Coroutines, handler=function))
@@ -136,7 +138,9 @@ class Worker:
         """Register a program that answers each line of JSON on its stdin with one on its stdout."""
         _checked("a handler's name", name)
         checked = check_command(argv)
-        self._register_program(name, version, lambda hub: Command(checked, hub.warn))
+        self._register(
+            name, version, lambda hub: Children(hub, Command(checked, hub.warn), self.grace, self._break)
+        )
 
     @overload
     def on_start(self, hook: StartHook, *, per_process: bool | None = None) -> StartHook: ...
@@ -219,7 +223,8 @@ class Worker:
             redaction.remember_environment()
             make_room_for_files(FILES_PER_SLOT * self.slots)
             for key, build in self._handlers.items():
-                runners[key] = build(hub)
+                built = build(hub)
+                runners[key] = await built if isinstance(built, Awaitable) else built
             if self._isolating:
                 await self._start_hooks.run_per_process()
                 redaction.remember_environment()
@@ -247,7 +252,7 @@ class Worker:
             return not _in_start_hook.get()
         return bool(self._hub.on_app_loop - {current_task.get()})
 
-    def _register(self, name: str, version: str | None, build: Callable[[Hub], Runner]) -> None:
+    def _register(self, name: str, version: str | None, build: Build) -> None:
         if version is not None:
             _checked("a handler's version", version)
         if self._session is not None:
@@ -256,9 +261,6 @@ class Worker:
             raise Invalid(f"the handler {name!r} is already registered")
         limits.check_size("the list of handlers", len(self._handlers) + 1, limits.TAGS, "long")
         self._handlers[name, version] = build
-
-    def _register_program(self, name: str, version: str | None, build: Callable[[Hub], Program]) -> None:
-        self._register(name, version, lambda hub: Children(hub, build(hub), self.grace, self._break))
 
     def _break(self, why: str) -> None:
         """On the hub's thread. A worker that cannot work gives up its seats, and leaves the live count."""

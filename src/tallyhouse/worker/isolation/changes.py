@@ -1,136 +1,142 @@
-"""What the program has changed in modules, found by comparing them with an import in a fresh interpreter.
+"""What the program has set up in libraries, found by comparing them with imports in fresh interpreters.
 
-So it does not matter how a change was made, or whether the module is the program's own or a library's.
+So it does not matter how a change was made. What two fresh imports disagree on, such as an address or a
+process's id, is each process's own.
 """
 
 import sys
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable
-from io import IOBase
-from types import ModuleType
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
-from tallyhouse.worker.isolation import pickling, renewal
-from tallyhouse.worker.isolation.outline import GONE, ITEMS, Key, Outline, Reader, is_native, items_of
-from tallyhouse.worker.isolation.pickling import module_of
-from tallyhouse.worker.isolation.reach import CODE
-from tallyhouse.worker.isolation.renewal import Unsendable
+from tallyhouse.worker.isolation.outline import (
+    GONE,
+    ITEMS,
+    MORE_ITEMS,
+    ORDER,
+    Key,
+    Outline,
+    Reader,
+    items_of,
+    put,
+)
+from tallyhouse.worker.isolation.pickling import is_found_by_name, module_of
 
-Path = tuple[Any, ...]  # a module's name, and then for each step a key, and which of its holders
-Owner = tuple[str, str]  # a module, and its variable if the module is the program's own
 
-_STATELESS = {"_csv", "_struct", "builtins", "msgspec.json", "msgspec.msgpack", "weakref"}  # native modules
+class Path(NamedTuple):
+    module: str
+    steps: tuple[tuple[Key, int], ...] = ()  # a part, and which of its holders
 
 
 class Change(NamedTuple):
     holder: Path
     key: str
-    was: object  # the shape that the fresh import gave it
     new: Any  # see `outline.put`
+
+    @property
+    def variable(self) -> str:
+        return f"{self.holder.module}.{self.holder.steps[0][0] if self.holder.steps else self.key}"
 
 
 class Comparison:
-    """In the worker. Each holder is paired with the one that an import makes in its place, if there is one."""
+    """In the worker. Each holder is paired with the one that an import makes in its place, if any."""
 
-    def __init__(
-        self, modules: list[str], fresh: Outline, own: Collection[str], used: Collection[str]
-    ) -> None:
-        self.changes: defaultdict[Owner, list[Change]] = defaultdict(list)
-        self.paths: dict[int, Path] = {id(sys.modules[name]): (name,) for name in modules}  # by id
-        self._reader, self._fresh, self._own = Reader(modules, own), fresh, own
+    def __init__(self, modules: list[str], fresh: Outline, again: Outline) -> None:
+        self.changes: list[Change] = []
+        self.paths = {id(sys.modules[name]): Path(name) for name in modules}  # of the paired holders
+        self._reader, self._fresh, self._unsteady = (
+            Reader(modules),
+            fresh,
+            _unsteady(fresh, again, len(modules)),
+        )
         self._paired: dict[int, object] = dict(enumerate(sys.modules[name] for name in modules))
-        self.held: defaultdict[Owner, list[tuple[object, bool]]] = defaultdict(list)  # and if by the program
-        self._walk((number, (name, ""), False) for number, name in enumerate(modules) if name not in own)
-        variables = [
-            (found, (name, str(key)), True)
-            for number, name in enumerate(modules)
-            if name in own
-            for key, found in self._compare(number, (name, ""))
-        ]
-        self._walk(each for each in variables if each[1][1] in used)
-        self._walk(each for each in variables if each[1][1] not in used)
+        waiting = deque(self._paired)
+        while waiting:  # nearest first, so that each has its shortest path
+            waiting += self._compare(waiting.popleft())
+        self.changes = [each for each in self.changes if not self._is_made_on_demand(each.new)]
 
-    def check(self, owner: Owner) -> None:
-        """Raises Unsendable if what an import makes cannot stand for that variable.
+    def _is_made_on_demand(self, new: Any) -> bool:
+        """Whether it is a class of the library's that no import makes. Pickle would look for it by name."""
+        if new is GONE or not issubclass(type(new[0]), type) or id(new[0]) in self.paths:
+            return False
+        return id(sys.modules.get(module_of(new[0]))) in self.paths and is_found_by_name(new[0])
 
-        Inside a library's object that has not changed, the import's own queue or native part will do.
-        """
-        for each, is_the_programs in self.held[owner]:
-            kind = type(each)
-            is_hidden = (
-                is_native(kind)
-                and module_of(kind) not in _STATELESS
-                and not issubclass(kind, (*CODE, IOBase, ModuleType))
-            )
-            try:
-                if is_the_programs:
-                    renewal.reduce(each)
-                if is_hidden and (is_the_programs or self.changes.get(owner)):
-                    pickling.dump(each)
-            except Unsendable as error:
-                if error.is_shared or is_hidden:
-                    raise
-
-    def _walk(self, start: Iterable[tuple[int, Owner, bool]]) -> None:
-        """Nearest first, so that each holder has the shortest path."""
-        waiting = deque(start)
-        while waiting:
-            number, owner, is_the_programs = waiting.popleft()
-            kind = type(holder := self._paired[number])
-            if owner[1]:
-                self.held[owner].append((holder, is_the_programs))
-            elif issubclass(kind, CODE) and module_of(holder) not in self._own:
-                owner = module_of(holder), ""
-            home = module_of(holder if issubclass(kind, CODE) else kind)
-            is_the_programs &= home in self._own or home in ("builtins", "collections", "types")
-            waiting += ((found, owner, is_the_programs) for _, found in self._compare(number, owner))
-
-    def _compare(self, number: int, owner: Owner) -> list[tuple[Key, int]]:
-        """Notes one holder's changes, and returns the holders in it that it has paired."""
-        holder, fresh, found = self._paired[number], self._fresh[number], []
+    def _compare(self, number: int) -> Iterator[int]:
+        """Notes one holder's changes, and yields the holders in it that it has paired."""
+        holder, fresh, unsteady = self._paired[number], self._fresh[number], self._unsteady.get(number, ())
         path, parts = self.paths[id(holder)], self._reader.parts(holder)
-        changed = [key for key in fresh if key not in parts]
+        changed = [key for key in fresh if key not in parts and key not in unsteady]
         for key, value in parts.items():
-            if key not in fresh or self._reader.shape(value, inner := list[object]()) != fresh[key][0]:
+            shape, (theirs, numbers) = (
+                self._reader.shape(value, inner := list[object]()),
+                fresh.get(key, (GONE, [])),
+            )
+            is_alone = len(inner) == len(numbers) == 1 and inner[0] is value
+            if (is_alone and isinstance(key, str)) if key in unsteady else shape == theirs:
+                for at, (each, other) in enumerate(zip(inner, numbers, strict=True)):
+                    if other not in self._paired and id(each) not in self.paths:
+                        self._paired[other] = each
+                        self.paths[id(each)] = Path(path.module, (*path.steps, (key, at)))
+                        yield from [other] * (key not in unsteady)
+            is_same = shape == theirs and all(
+                self._paired.get(other) is each for each, other in zip(inner, numbers, strict=True)
+            )
+            if not is_same and key not in unsteady:
                 changed.append(key)
-                continue
-            for at, (each, theirs) in enumerate(zip(inner, fresh[key][1], strict=True)):
-                if theirs not in self._paired and id(each) not in self.paths:
-                    self._paired[theirs], self.paths[id(each)] = each, (*path, (key, at))
-                    found.append((key, theirs))
-                elif self._paired.get(theirs) is not each:
-                    changed.append(key)
         for key in dict.fromkeys(each if isinstance(each, str) else ITEMS for each in changed):
             new = (items_of(holder),) if key == ITEMS else (parts[key],) if key in parts else GONE
-            was = {each: fresh[each][0] for each in _keys(fresh, key)}
-            whose = (owner[0], key) if owner[0] in self._own and not owner[1] else owner
-            self.changes[whose].append(Change(path, key, was, new))
-        return found
+            if _keys(unsteady, key) in ([], [ORDER]) and not _has_address(new):
+                self.changes.append(Change(path, key, new))
+            elif key == ITEMS and isinstance(holder, dict):
+                names = {each[0] for each in _keys(changed, ITEMS)}
+                if items := [item for item in items_of(holder) if type(item[0]) is str and item[0] in names]:
+                    self.changes.append(Change(path, MORE_ITEMS, (items,)))
+
+
+def _has_address(value: Any, depth: int = 4) -> bool:
+    """As a cache has that goes by `id`. It would mean something else in another process."""
+    if type(value) in (tuple, list, set, frozenset, dict):
+        return depth > 0 and any(_has_address(each, depth - 1) for each in value)
+    return type(value) is int and 1 << 46 < value < 1 << 48 and value % 8 == 0
+
+
+def _unsteady(one: Outline, other: Outline, modules: int) -> dict[int, set[Key]]:
+    """For each holder of `one`, the parts that `other` has otherwise."""
+    found = defaultdict[int, set[Key]](set)
+    paired = {number: number for number in range(modules)}
+    waiting = deque(paired)
+    while waiting:
+        parts, others = one[number := waiting.popleft()], other[paired[number]]
+        for key in parts | others:
+            if key not in parts or key not in others or parts[key][0] != others[key][0]:
+                found[number].add(key)
+                continue
+            for inner, theirs in zip(parts[key][1], others[key][1], strict=True):
+                waiting += [inner] * (inner not in paired)
+                if paired.setdefault(inner, theirs) != theirs:
+                    found[number].add(key)
+    return found
 
 
 class Holders:
-    """In a process that has imported the modules, and has yet to change them."""
+    """In a process that has imported the modules."""
 
-    def __init__(self, reader: Reader) -> None:
-        self._reader = reader
-        self._parts: dict[
-            Path, dict[Key, object]
-        ] = {}  # which also keeps what is replaced from its finalizer
+    def __init__(self, modules: list[str]) -> None:
+        self._reader = Reader(modules)
+        self._parts: dict[Path, dict[Key, object]] = {}  # as imported. So nothing replaced is finalized.
 
     def find(self, path: Path) -> object:
-        if len(path) == 1:
-            return sys.modules[path[0]]
-        key, at = path[-1]
-        self._reader.shape(self._parts_of(path[:-1])[key], inner := list[object]())
+        if not path.steps:
+            return sys.modules[path.module]
+        (key, at), inner = path.steps[-1], list[object]()
+        self._reader.shape(self._parts_of(Path(path.module, path.steps[:-1]))[key], inner)
         return inner[at]
 
-    def is_as_expected(self, change: Change) -> bool:
-        """If not, each import gives that part another value, as it does a process's id or an address."""
-        try:
-            parts = self._parts_of(change.holder)
-        except LookupError:
-            return False
-        return change.was == {key: self._reader.shape(parts[key], []) for key in _keys(parts, change.key)}
+    def apply(self, changes: list[Change]) -> None:
+        for change in changes:
+            self._parts_of(change.holder)
+        for change in changes:
+            put(self.find(change.holder), change.key, change.new)
 
     def _parts_of(self, path: Path) -> dict[Key, object]:
         if path not in self._parts:

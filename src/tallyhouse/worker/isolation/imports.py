@@ -1,123 +1,82 @@
-"""How a handler's process imports what it needs, without undoing or repeating what has happened since."""
+"""How a handler's process imports what it needs, without undoing or repeating what the worker has done."""
 
 import builtins
-import gc
 import io
+import marshal
 import os
-import pickle
-import signal
-import subprocess
+import socket
 import sys
-import tempfile
+import threading
 import traceback
-import warnings
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from dis import get_instructions
 from functools import partial
 from importlib import import_module
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import spec_from_file_location
+from itertools import pairwise
 from pathlib import Path
 from traceback import walk_stack
 from types import CodeType, ModuleType
 from typing import Any
 from weakref import ref
 
+import cloudpickle
+
 from tallyhouse.errors import Invalid
-from tallyhouse.worker.isolation.outline import Outline, Reader
-from tallyhouse.worker.isolation.pickling import is_imported
-from tallyhouse.worker.isolation.reach import Reach, is_library, package_of
-from tallyhouse.worker.launcher_link import interpreter
-from tallyhouse.worker.process import no_serving
+from tallyhouse.worker.isolation.pickling import Place, codes_in, is_imported, operands
+from tallyhouse.worker.isolation.reach import Reach, package_of
+from tallyhouse.worker.isolation.settings import of_interpreter
 
-Sources = dict[str, tuple[str, bytes]]  # by module: its path, and its text
+Sources = dict[str, tuple[str, bytes]]  # by module: its path, and its compiled code
 
-# Those of its own library that keep a program's set-up. The others describe one process, or are in `native`.
-_PYTHONS = {"calendar", "gettext", "http", "json", "mimetypes", "shutil", "sqlite3", "ssl", "urllib", "xml"}
 _DESTROYING = {"os.remove", "os.truncate", "shutil.rmtree"}
 
 
 class Imports:
     """What a fresh interpreter does before it is given anything of the program's."""
 
-    def __init__(self, reach: Reach, own: Mapping[str, ModuleType]) -> None:
-        self.own = set(own)
-        self._known = [name for name in sys.modules.copy() if is_imported(name)]
-        self._named, self._packages = set(reach.modules), reach.packages
-        paths = {name: str(module.__file__) for name, module in own.items()}
-        # As they are now, so that a later edit cannot give one worker's processes different code.
-        self._sources = {
-            name: (path, Path(path).read_bytes()) for name, path in paths.items() if os.path.isfile(path)
-        }
+    def __init__(self, reach: Reach, own: Mapping[str, ModuleType], libraries: Collection[str]) -> None:
+        self.of_libraries = [
+            name for name in sys.modules.copy() if package_of(name) in libraries and is_imported(name)
+        ]
+        self._modules = [
+            name
+            for name in sys.modules.copy()
+            if name in reach.modules or (name in libraries and name in reach.packages and is_imported(name))
+        ]
+        self.sources = _sources_of({name: own[name] for name in self._modules if name in own})
+        self._own, self._argv = set(own), sys.argv
         script = sys.modules["__main__"]
-        self._script = {
+        self._settings = cloudpickle.dumps(of_interpreter())
+        self._script: dict[str, object] = {
             name: vars(script)[name] for name in ("__file__", "__package__") if name in vars(script)
         }
         if script.__spec__:  # by which `multiprocessing` finds it
             self._script["__spec__"] = ModuleSpec(script.__spec__.name, None)
-        self._argv = sys.argv
 
-    def rehearse(self) -> tuple[list[str], Outline]:
-        """Runs them in an interpreter that then ends. Returns the modules to compare, and what they held."""
-        if self.own.isdisjoint(self._named) and not any(map(_keeps_set_up, self._packages)):
-            return [], []
-        with tempfile.TemporaryFile() as reply:
-            ended = subprocess.run(
-                interpreter(__name__, reply.fileno()),
-                input=pickle.dumps(self),
-                stdout=subprocess.DEVNULL,
-                pass_fds=[reply.fileno()],
-                start_new_session=True,
-            )
-            if not reply.tell():
-                raise Invalid(f"its process exited with code {ended.returncode} while it imported modules")
-            reply.seek(0)
-            found: tuple[list[str], Outline] | str = pickle.load(reply)
-        if isinstance(found, str):
-            raise Invalid(found)
-        return found
-
-    def run(self) -> list[str]:
-        """Returns the modules to compare: those that the handler reaches, and all that they import."""
+    def run(self) -> None:
         sys.modules["__main__"] = sys.modules["__mp_main__"] = self._kept = ModuleType("__main__")
         vars(self._kept).update(self._script)  # kept, so that the exit clears its variables and closes files
         sys.argv = self._argv
-        sys.meta_path.insert(0, Finder(self._sources))
-        guard, before = Guard(self.own), set(sys.modules)
-        if self.own:
+        for setter, *args in cloudpickle.loads(self._settings):
+            setter(*args)
+        sys.meta_path.insert(0, Finder(self.sources))
+        guard = Guard(self._own)
+        if self._own:
             sys.addaudithook(guard.hear)
-        ours, packages = set(map(package_of, self.own)), set[str]()
-        with guard.appending_nothing():
-            for name in filter(self._named.__contains__, self._known):
-                import_module(name)
-            while True:  # a library's later imports may have added to its registries
-                imported = filter(is_library, map(package_of, sys.modules.keys() - before))
-                if not (more := set(filter(_keeps_set_up, {*self._packages, *imported})) - packages - ours):
-                    break
-                packages |= more
-                for name in self._known:
-                    with suppress(Exception):  # it is one that no import makes
-                        if package_of(name) in more:
-                            import_module(name)
-        found = (name for name in self._known if name in self.own or package_of(name) in packages)
-        return [name for name in found if getattr(sys.modules.get(name), "__name__", None) == name]
-
-
-def main(descriptor: int) -> None:
-    """The interpreter of a rehearsal. Its threads are not waited for."""
-    imports: Imports = pickle.load(sys.stdin.buffer)
-    found: object
-    try:
-        with no_serving():
-            modules = imports.run()
-        gc.disable()
-        warnings.simplefilter("ignore")
-        found = modules, Reader(modules, imports.own).outline()
-    except BaseException as error:
-        found = explain(error)
-    with open(descriptor, "wb") as reply:
-        pickle.dump(found, reply)
-    os.killpg(0, signal.SIGKILL)  # with all that it has started. An exit function might save empty results.
+        try:
+            with guard.appending_nothing():
+                for name in self._modules:
+                    import_module(name)
+            for name in self.of_libraries:  # what one has imported since may have added to its registries
+                with suppress(Exception):  # no import makes that one
+                    if package_of(name) in sys.modules:
+                        import_module(name)
+        finally:
+            if guard.refusal:
+                raise guard.refusal
 
 
 def explain(error: BaseException) -> str:
@@ -131,8 +90,33 @@ def explain(error: BaseException) -> str:
     )
 
 
-def _keeps_set_up(package: str) -> bool:
-    return package in _PYTHONS or (is_library(package) and package not in ("cloudpickle", "__main__", "None"))
+def _sources_of(modules: Mapping[str, ModuleType]) -> Sources:
+    """As they are now, so that a later edit cannot give one worker's processes different code."""
+    paths = {name: str(module.__file__) for name, module in modules.items()}
+    return {
+        name: (path, marshal.dumps(compile(Path(path).read_bytes(), path, "exec", dont_inherit=True)))
+        for name, path in paths.items()
+        if os.path.isfile(path)
+    }
+
+
+def rebound_variables(sources: Sources) -> set[Place]:
+    """Those that a module's functions assign, or that the script assigns as `module.name = ...`."""
+    found = set()
+    for module, (_, compiled) in sources.items():
+        functions = [each for each in marshal.loads(compiled).co_consts if isinstance(each, CodeType)]
+        found |= {(module, name) for each in functions for name in operands(each, "STORE_GLOBAL")}
+    script, main = (
+        vars(sys.modules["__main__"]),
+        sys._current_frames().get(threading.main_thread().ident or 0),
+    )
+    running = [frame.f_code for frame, _ in (walk_stack(main) if main else ()) if frame.f_globals is script]
+    for code in (each for outer in running for each in codes_in(outer)):
+        for load, store in pairwise(get_instructions(code)):
+            is_named = store.opname == "STORE_ATTR" and load.opname in ("LOAD_NAME", "LOAD_GLOBAL")
+            if is_named and type(target := script.get(load.argval)) is ModuleType:
+                found.add((target.__name__, store.argval))
+    return found
 
 
 class Finder:
@@ -148,7 +132,8 @@ class Finder:
 
         class Loader(SourceFileLoader):
             def get_code(self, fullname: str) -> CodeType:
-                return compile(code, file, "exec", dont_inherit=True)
+                compiled: CodeType = marshal.loads(code)
+                return compiled
 
         return spec_from_file_location(fullname, file, loader=Loader(fullname, file))
 
@@ -167,7 +152,11 @@ class Guard:
                 self._check(args[0], destroys=bool(args[2] & os.O_TRUNC))
         elif event in _DESTROYING or event == "os.mkdir":
             self._check(args[0], destroys=event in _DESTROYING)
-        elif event == "socket.connect" and (module := _importing()) in self._modules:
+        elif (
+            event == "socket.connect"
+            and args[0].type == socket.SOCK_STREAM
+            and (module := _importing()) in self._modules
+        ):
             self.refusal = Invalid(
                 f"each isolated process imports {module} again, which would repeat its call to {args[1]}. Do "
                 "that in an @worker.on_start hook, which runs once, or in each process with per_process=True"
@@ -205,8 +194,6 @@ class Guard:
                 if (raw := lowest()) and not raw.closed:
                     os.dup2(real, raw.fileno(), inheritable=False)
                 os.close(real)
-            if self.refusal:
-                raise self.refusal
 
     def _check(self, target: Any, destroys: bool) -> None:
         module = _importing()

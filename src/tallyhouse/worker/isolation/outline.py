@@ -1,4 +1,4 @@
-"""All that some modules hold, in a form that two interpreters can compare.
+"""All that some libraries hold, in a form that two interpreters can compare.
 
 A holder is an object that can change: a module, class, function, container or instance. Its parts are its
 attributes and items. A part's shape describes its value down to the next holders, which only have a label.
@@ -6,30 +6,39 @@ attributes and items. A part's shape describes its value down to the next holder
 
 import asyncio
 import logging
-import marshal
 import pickle
 import sys
 import threading
 import warnings
 import weakref
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Collection
 from contextlib import suppress
 from contextvars import ContextVar, copy_context
 from enum import Enum
-from functools import cache, partial
+from functools import partial
 from hashlib import sha256
-from types import FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
+from types import (
+    BuiltinFunctionType,
+    FunctionType,
+    GenericAlias,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+    UnionType,
+)
 from typing import Any
 
-from tallyhouse.worker.isolation import caches, renewal
-from tallyhouse.worker.isolation.pickling import CACHED, cached_entries, module_of
+from tallyhouse.worker.isolation import renewal
+from tallyhouse.worker.isolation.caches import is_data
+from tallyhouse.worker.isolation.pickling import CACHED, module_of
 from tallyhouse.worker.isolation.reach import PLAIN
 
-Key = str | tuple[object, int]  # an attribute's name, or an item's key and how many before it look alike
+Key = str | tuple[object, int]  # an attribute's name, or an item's key and how many keys look like it
 Outline = list[dict[Key, tuple[object, list[int]]]]  # for each holder and part: a shape, and holders' numbers
 
-ITEMS, _ENTRIES, _CELL = "[]", "()", "cell "
+ITEMS, MORE_ITEMS, _CELL = "[]", "[+]", "cell "
+ORDER = ITEMS, 0  # the part of a list that says in which order its plain items are
 GONE = ...  # in place of a tuple with a part's new value
 _CONTAINERS = dict, list, set, deque, weakref.WeakKeyDictionary
 _OPEN = (object, SimpleNamespace, threading.local, ContextVar, CACHED, *_CONTAINERS)  # have no hidden state
@@ -41,25 +50,22 @@ _FIXED: dict[type, tuple[str, ...]] = {
     partial: ("func", "args", "keywords"),
 }
 _THE_PROCESSES = (
+    GenericAlias,
+    UnionType,
     logging.Filterer,
     logging.Manager,
     asyncio.AbstractEventLoop,
     weakref.WeakSet,
     weakref.WeakValueDictionary,
 )
-_THE_INTERPRETERS = {  # attributes that it adds as it goes
-    *("__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"),
-    *("__annotations__", "__annotations_cache__", "__annotate_func__", "__slotnames__", "_abc_impl"),
-}
+_UNCOPIED = {"_abc_impl", "_initialized"}  # the last says that native code is ready, as in `torch.cuda`
 _IMMUTABLE = 1 << 8  # a flag that no class has if it is written in Python
 _LONG = 1000  # items or characters, past which plain data is compared by its digest
 
 
 class Reader:
-    """Of the `modules`. Only in those that are the program's `own` do cached results count."""
-
-    def __init__(self, modules: list[str], own: Collection[str]) -> None:
-        self._modules, self._own = dict.fromkeys(modules), own
+    def __init__(self, modules: list[str]) -> None:
+        self._modules = dict.fromkeys(modules)
         spaces = map(_space, sys.modules.copy().values())
         self._apart = {id(each) for each in (*spaces, *vars(sys).values(), warnings.filters)}
         self._labels: dict[int, tuple[object, bool, object]] = {}  # the holder is kept, and so is its id
@@ -102,19 +108,31 @@ class Reader:
             return {}
         parts = {} if kind is weakref.WeakKeyDictionary else _attributes(holder)
         if kind is FunctionType:
-            parts |= {"__defaults__": holder.__defaults__, "__kwdefaults__": holder.__kwdefaults__}
             for number, cell in enumerate(holder.__closure__ or ()):
                 with suppress(ValueError):  # it is empty
                     parts[f"{_CELL}{number}"] = cell.cell_contents
         elif kind is ContextVar and holder in copy_context():
             parts["value"] = holder.get()
-        elif kind is CACHED and module_of(holder) in self._own:
-            parts[_ENTRIES] = tuple(
-                (args, (*named.items(),), result) for args, named, result in cached_entries(holder)
-            )
         elif issubclass(kind, _CONTAINERS):
-            parts |= _by_key(holder)
+            parts |= self._items(holder)
         return parts
+
+    def _items(self, container: Any) -> dict[Key, object]:
+        """An import's order may hang on hashes. So items go by shape, and lookalikes are only counted."""
+        items, parts = items_of(container), dict[Key, object]()
+        if issubclass(type(container), set):
+            items = [(_token(each), None) for each in items]
+        elif not issubclass(type(container), list | deque):
+            items = [(_token(key), value) for key, value in items]
+        elif len(items) > _LONG and is_data(items):
+            return {ORDER: _digest(items)}
+        else:
+            parts[ORDER] = tuple(each for each in items if type(each) in PLAIN)
+            items = [(self.shape(each, []), each) for each in items]
+        counts = Counter(token for token, _ in items)
+        return parts | {
+            (token, counts[token]): value if counts[token] == 1 else None for token, value in items
+        }
 
     def _label(self, holder: Any) -> tuple[object, bool, object]:
         """And whether its parts are looked at."""
@@ -127,14 +145,18 @@ class Reader:
         if kind is FunctionType:
             code, home = holder.__code__, holder.__globals__.get("__name__")
             is_inside = home in self._modules or "<locals>" in code.co_qualname
-            return (home, code.co_qualname, code.co_firstlineno), is_inside
+            return (home, code.co_qualname, code.co_firstlineno), is_inside and bool(
+                code.co_freevars or vars(holder)
+            )
         if issubclass(kind, type):
             return _token(holder), module_of(holder) in self._modules
         if issubclass(kind, ModuleType):
             return (name := _space(holder).get("__name__"), "module"), name in self._modules
+        if kind is BuiltinFunctionType:
+            return holder.__qualname__, False
         if id(holder) in self._apart and kind in (dict, list):
             return _token(kind), False
-        if issubclass(kind, _THE_PROCESSES) or module_of(kind).startswith("tallyhouse.worker"):
+        if issubclass(kind, _THE_PROCESSES) or module_of(kind).startswith(("tallyhouse.", "typing")):
             return (_token(kind), _space(holder).get("name")), False
         try:
             if renewed := renewal.reduce(holder):
@@ -150,7 +172,11 @@ class Reader:
 
 
 def is_native(kind: type) -> bool:
-    bases = (each for each in kind.__mro__ if each.__flags__ & _IMMUTABLE or type(vars(each).get("__new__")) is type(len))
+    bases = (
+        each
+        for each in kind.__mro__
+        if each.__flags__ & _IMMUTABLE or type(vars(each).get("__new__")) is BuiltinFunctionType
+    )
     return next(bases) not in _OPEN
 
 
@@ -165,22 +191,21 @@ def items_of(container: Any) -> list[Any]:
 def put(holder: Any, key: str, new: Any) -> None:
     """`new` is GONE, or a tuple of the part's value."""
     kind = type(holder)
-    if key == ITEMS:
-        base = next(each for each in kind.__mro__ if each in _CONTAINERS or each is OrderedDict)
-        base.clear(holder)
+    if key in (ITEMS, MORE_ITEMS):
+        base: Any = next(each for each in kind.__mro__ if each in _CONTAINERS or each is OrderedDict)
+        if key == ITEMS:
+            base.clear(holder)
         for item in new[0]:
             if hasattr(base, "keys"):
                 base.__setitem__(holder, *item)
             else:
                 (set.add if base is set else base.append)(holder, item)
-    elif key == _ENTRIES:
-        caches.fill(holder, [(args, dict(named), result) for args, named, result in new[0]])
     elif key.startswith(_CELL):
         holder.__closure__[int(key.removeprefix(_CELL))].cell_contents = new[0]
     elif kind is ContextVar:
         if new is not GONE:
             holder.set(*new)
-    elif issubclass(kind, type) or key in _slots(kind) or key in ("__defaults__", "__kwdefaults__"):
+    elif issubclass(kind, type) or key in _slots(kind):
         base = type if issubclass(kind, type) else object
         base.__delattr__(holder, key) if new is GONE else base.__setattr__(holder, key, *new)
     elif new is GONE:
@@ -196,7 +221,6 @@ def _space(holder: Any) -> Any:
     return {}
 
 
-@cache
 def _slots(kind: type) -> dict[str, Any]:
     spaces = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base) or base is defaultdict)
     return {
@@ -205,7 +229,7 @@ def _slots(kind: type) -> dict[str, Any]:
 
 
 def _attributes(holder: Any) -> dict[Key, object]:
-    """Less those that its class leaves out of a copy."""
+    """Less those that its class leaves out of a copy, and the special ones that are no methods."""
     kind, found = type(holder), dict(_space(holder))
     for name, slot in _slots(kind).items():
         with suppress(AttributeError):
@@ -214,28 +238,15 @@ def _attributes(holder: Any) -> dict[Key, object]:
         with suppress(Exception):
             if type(kept := holder.__getstate__()) is dict and kept.keys() <= found.keys():
                 found = {name: found[name] for name in kept}
-    return {name: each for name, each in found.items() if type(name) is str and name not in _THE_INTERPRETERS}
-
-
-def _by_key(container: Any) -> dict[Key, object]:
-    items, counts = items_of(container), Counter[object]()
-    if issubclass(type(container), set):
-        items = [(each, None) for each in items]
-    else:
-        with suppress(ValueError):  # it is more than plain data
-            if len(items) > _LONG:
-                return {(ITEMS, 0): sha256(marshal.dumps(items, 2)).digest()}
-        if issubclass(type(container), list | deque):
-            items = list(enumerate(items))
-    parts: dict[Key, object] = {}
-    for key, value in items:
-        counts[token := _token(key)] += 1
-        parts[token, counts[token]] = value
-    return parts
+    return {
+        name: each
+        for name, each in found.items()
+        if type(name) is str and name not in _UNCOPIED and (name[-2:] != "__" or type(each) is FunctionType)
+    }
 
 
 def _token(key: Any) -> object:
-    kind = type(key)
+    kind: Any = type(key)
     if kind in PLAIN:
         return key
     if kind is tuple or kind is frozenset:
@@ -250,6 +261,7 @@ def _token(key: Any) -> object:
 def _digest(value: object) -> bytes | None:
     digest = sha256()
     pickler = pickle.Pickler(SimpleNamespace(write=digest.update), 5)
+    pickler.fast = True  # so that it does not matter which equal strings are one object
     with suppress(Exception):
         pickler.dump(value)
         return digest.digest()

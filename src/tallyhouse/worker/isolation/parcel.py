@@ -1,6 +1,8 @@
 """All that a fresh interpreter needs to run a handler as the worker's program would."""
 
+import asyncio
 import sys
+from collections.abc import Mapping
 from contextlib import suppress
 from pickle import PickleBuffer
 from types import ModuleType
@@ -10,11 +12,15 @@ import cloudpickle
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import native, outline, pickling
-from tallyhouse.worker.isolation.changes import Change, Comparison, Holders, Owner
-from tallyhouse.worker.isolation.imports import Imports
-from tallyhouse.worker.isolation.reach import Reach, is_library, is_the_scripts, own_modules, package_of
+from tallyhouse.worker.isolation import imports, pickling, setup_calls
+from tallyhouse.worker.isolation.caches import is_data
+from tallyhouse.worker.isolation.changes import Change, Comparison, Holders
+from tallyhouse.worker.isolation.pickling import Pickled
+from tallyhouse.worker.isolation.reach import Reach, libraries_named, own_modules, package_of
+from tallyhouse.worker.isolation.rehearsal import rehearse
 from tallyhouse.worker.isolation.renewal import Unsendable
+from tallyhouse.worker.isolation.settings import of_libraries
+from tallyhouse.worker.isolation.variables import Capture, Restore, Unsent
 
 COPIES_BYTES = 2 << 30  # the most that the copies of the program's data may take, over all processes
 _SMALL_BYTES = 1 << 20
@@ -33,7 +39,8 @@ _SHARED_CURE = (
 class Parcel:
     """It is made in the worker, passes through the launcher unopened, and is opened in each process."""
 
-    def __init__(self, handler: Handler, start_hooks: StartHooks, processes: int) -> None:
+    async def pack(self, handler: Handler, start_hooks: StartHooks, processes: int) -> list[str]:
+        """Returns what the program has done that may be set-up, and cannot be copied."""
         hooks = start_hooks.saying(True)
         own = own_modules([handler, *hooks])
         reach = Reach([handler, *hooks], own)
@@ -47,96 +54,82 @@ class Parcel:
         spare = _small_variables(script) if reach.looks_up_names else {}
         roots = [handler, *hooks, *spare.values()]
         reach = Reach(roots, own) if spare else reach
+        once = [*start_hooks.saying(None), *start_hooks.saying(False)]
+        libraries = libraries_named(Reach([*roots, *once], own) if once else reach, own)
+        if libraries.isdisjoint(reach.packages) and own.keys().isdisjoint(reach.modules):
+            libraries.clear()  # it would import none of them
+        self._compared: list[str] = []
+        while True:  # a change may lead to another library, as one that has patched this one
+            rehearsed = {*reach.packages}
+            comparison = await self._compare(imports.Imports(reach, own, libraries))
+            changes, uncopied = _sendable(comparison, {**reach.places, **comparison.paths})
+            roots += [change.new for change in changes]
+            reach = Reach(roots, own) if changes else reach
+            if reach.packages & libraries <= rehearsed | set(map(package_of, self._compared)):
+                break
+        copied = {package_of(change.holder.module) for change in changes}
+        doubts = setup_calls.check(handler, start_hooks, reach, own, copied, uncopied)
+        self._imports = imports.Imports(reach, own, libraries)
+        rebound = imports.rebound_variables(self._imports.sources)
+        contents = handler, hooks, spare, list(reach.subclasses.values()), changes, of_libraries(reach)
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
         try:
-            comparison, changes = self._compare(roots, reach, own)
-            contents = handler, hooks, spare, list(reach.subclasses.values()), changes, native.settings(reach)
-            self._contents = pickling.dump(contents, comparison.paths)
+            self._functions = pickling.dump(contents, {**comparison.paths, **reach.places})
+            self._variables = Capture(reach, own, rebound, comparison.paths).variables()
         except Unsendable as error:
             raise _refusal(error) from None
         finally:
             cloudpickle.unregister_pickle_by_value(script)
-        self._contents.buffers[:] = map(PickleBuffer, self._contents.buffers)  # sent apart from the rest
-        _check_size(len(self._contents.data), processes)
-        native.check(handler, start_hooks, reach, own)
+        _check_size(sum(map(_share_arrays, [self._functions, *self._variables.values()])), processes)
+        self._names = {name: list(vars(own[name])) for name in self._imports.sources}
+        self._places = list(reach.places.values())
+        return doubts
 
-    def _compare(
-        self, roots: list[object], reach: Reach, own: dict[str, ModuleType]
-    ) -> tuple[Comparison, list[Change]]:
-        """A change may lead to further modules, as a plugin does that has registered itself."""
-        named = reach.packages
-        while True:
-            self._imports = Imports(reach, own)
-            self._modules, fresh = self._imports.rehearse()
-            comparison = Comparison(self._modules, fresh, own, reach.names)
-            self._uncopied: list[tuple[Change, str]] = []
-            changes = [
-                Change((name,), key, None, (value,))
-                for name in reach.modules.keys() - self._modules
-                for key, value in vars(reach.modules[name]).copy().items()
-                if is_the_scripts(value) and key in reach.names
-            ]
-            for owner in {**comparison.changes, **comparison.held}:
-                changes += self._copied(
-                    comparison, owner, owner[1] in reach.names if owner[1] else package_of(owner[0]) in named
-                )
-            roots = [*roots, *(change.new for change in changes)]
-            known = {*self._modules, *reach.modules, *reach.packages}
-            reach = Reach(roots, own)
-            if not any(
-                is_library(name) and pickling.is_imported(name)
-                for name in {*reach.modules, *reach.packages} - known
-            ):
-                return comparison, changes
-
-    def _copied(self, comparison: Comparison, owner: Owner, is_used: bool) -> list[Change]:
-        """All of its changes or none, since they may depend on each other."""
-        changes, (module, variable) = comparison.changes[owner], owner
-        import os
-
-        if os.environ.get("DBG"):
-            for c in changes:
-                print(
-                    "CH",
-                    owner,
-                    str(c.holder[1:])[:90],
-                    c.key,
-                    str(type(c.new is ... or c.new[0])),
-                    file=sys.stderr,
-                )
-        change = None
-        try:
-            comparison.check(owner)
-            for change in changes:
-                pickling.dump(change.new, comparison.paths)
-        except Unsendable as error:
-            error.variable = f"{module}.{variable}".rstrip(".")
-            if os.environ.get("DBG"):
-                print(
-                    "UNCOPIED", is_used, owner, change and (change.holder, change.key), error, file=sys.stderr
-                )
-            if variable and is_used:
-                raise
-            return []
-        return changes
+    async def _compare(self, fresh: imports.Imports) -> Comparison:
+        (self._compared, one), (again, other) = await asyncio.gather(*(rehearse(fresh) for _ in range(2)))
+        if again != self._compared:
+            raise Invalid(
+                f"only one of two fresh interpreters could import {sorted({*again} ^ {*self._compared})}"
+            )
+        return Comparison(self._compared, one, other)
 
     def open(self) -> tuple[Handler, list[Hook]]:
         self._imports.run()
-        self._holders = holders = Holders(outline.Reader(self._modules, self._imports.own))
-        handler, hooks, spare, self._subclasses, changes, settings = pickling.load(
-            self._contents, holders.find
-        )
-        wanted = [
-            (holders.find(change.holder), change)
-            for change in changes
-            if holders.is_as_expected(change) or change.was is None or change.holder[0] in self._imports.own
-        ]
-        for holder, change in wanted:
-            outline.put(holder, change.key, change.new)
+        libraries = Holders(self._compared)
+        try:
+            self._restore = restore = Restore(self._variables, self._places, libraries)
+            for name, keys in self._names.items():
+                restore.keep_only(sys.modules[name], keys)
+            restore.all()
+            handler, hooks, spare, self._subclasses, changes, settings = pickling.load(
+                self._functions, restore.find
+            )
+        except Unsendable as error:
+            raise _refusal(error) from None
+        libraries.apply(changes)
         for setter, *args in settings:
             setter(*args)
         vars(sys.modules["__main__"]).update(spare)
         return handler, hooks
+
+
+def _sendable(comparison: Comparison, places: Mapping[int, object]) -> tuple[list[Change], dict[str, str]]:
+    """And why others are not, by library. Of such a one, only plain data goes, from its other modules."""
+    failed: dict[str, str] = {}
+    for change in comparison.changes:
+        try:
+            if change.holder.module not in failed:
+                pickling.dump(change.new, places)
+        except Unsendable as error:
+            failed[change.holder.module] = f"`{change.variable}`, which holds {error.what}"
+    uncopied = {package_of(module): why for module, why in failed.items()}
+
+    def is_sent(change: Change) -> bool:
+        module, steps = change.holder
+        is_apart = module not in failed or not (steps or change.key.startswith("_"))
+        return package_of(module) not in uncopied or (is_apart and is_data(change.new))
+
+    return list(filter(is_sent, comparison.changes)), uncopied
 
 
 def _small_variables(script: ModuleType) -> dict[str, object]:
@@ -153,6 +146,16 @@ def _refusal(error: Unsendable) -> Invalid:
     what = f"`{error.variable}`, which holds {error.what}" if error.variable else error.what
     cure = _SHARED_CURE if error.is_shared else _OWN_CURE
     return Invalid(f"it uses {what}, and another process cannot share that. {cure}")
+
+
+def _share_arrays(state: Pickled | Unsent) -> int:
+    """Marks its arrays to be sent apart from the rest. Returns the size of that rest."""
+    if isinstance(state, Unsent):
+        return max(
+            sum(map(_share_arrays, state.parts.values())), _share_arrays(state.whole) if state.whole else 0
+        )
+    state.buffers[:] = map(PickleBuffer, state.buffers)
+    return len(state.data)
 
 
 def _check_size(size_bytes: int, processes: int) -> None:

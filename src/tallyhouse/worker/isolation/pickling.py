@@ -14,13 +14,13 @@ import marshal
 import pickle
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
 from importlib import import_module
-from types import CellType, CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
 
 import cloudpickle
 import msgspec
@@ -28,7 +28,11 @@ import msgspec
 from tallyhouse.worker.isolation import caches, renewal
 from tallyhouse.worker.isolation.renewal import Unsendable
 
+Place = tuple[str, str]  # a module, and a name in it
+
+UNPICKLABLE = "that cannot be pickled"
 CACHED = type(functools.cache(int))
+_BUILTINS = "builtins"  # the place of their namespace, which a class may hold
 _SETTINGS_BYTES = 1 << 18
 _ATTRIBUTES = "__defaults__", "__kwdefaults__", "__dict__", "__doc__", "__module__", "__qualname__"
 
@@ -38,6 +42,8 @@ _classes: dict[int, type] = {}  # that this process has made, by the original's 
 class Pickled(NamedTuple):
     data: bytes
     buffers: list[Any]  # of arrays, which all processes share until one writes to them
+    references: set[Any]
+    renews: bool  # whether it has a part that is made anew
 
     @property
     def is_small(self) -> bool:
@@ -63,7 +69,7 @@ def dump(value: object, places: Mapping[int, object] = {}) -> Pickled:
 def load(pickled: Pickled, find: Callable[[Any], object]) -> Any:
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, place: Any) -> object:
-            return find(place)
+            return builtins.__dict__ if place == _BUILTINS else find(place)
 
     return Unpickler(io.BytesIO(pickled.data), buffers=pickled.buffers).load()
 
@@ -97,13 +103,11 @@ def globals_of(function: FunctionType) -> dict[str, object]:
     return {name: function.__globals__[name] for name in names if name in function.__globals__}
 
 
-def cached_entries(function: Any) -> list[caches.Entry]:
-    """Plain data, or the one small object of a `settings()`. Each process works out any other result again."""
-    is_held = function.cache_info().currsize == 1 and type(function.__wrapped__) is FunctionType
-    with suppress(Unsendable):
-        if is_held and not inspect.signature(function).parameters:
-            return [((), {}, function())] * _Pickler({}, follows_functions=False).pickled(function()).is_small
-    return list(caches.entries(function))
+def cached_object(function: Any) -> list[object]:
+    """What a cached function with no parameters has returned, which the program may have changed since."""
+    is_held = type(function) is CACHED and function.cache_info().currsize == 1
+    is_plain = is_held and type(function.__wrapped__) is FunctionType
+    return [function()] if is_plain and not inspect.signature(function).parameters else []
 
 
 class _Call:
@@ -121,6 +125,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._file, self._buffers = io.BytesIO(), list[Any]()
         super().__init__(self._file, 5, lambda buffer: self._buffers.append(buffer.raw()))
         self._places = places
+        self._references: set[object] = set()
+        self._renews = False
         self._follows_functions = follows_functions
         self._namespaces: dict[int, dict[str, object]] = {}  # that are no module's, by the original's id
         self._last: object = None
@@ -132,15 +138,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         except Unsendable:
             raise
         except Exception as error:
-            raise Unsendable(f"a {type(self._last).__name__} that cannot be pickled ({error})") from None
-        return Pickled(self._file.getvalue(), self._buffers)
+            raise Unsendable(f"a {type(self._last).__name__} {UNPICKLABLE} ({error})") from None
+        return Pickled(self._file.getvalue(), self._buffers, self._references, self._renews)
 
     def persistent_id(self, value: object) -> object:
-        return self._places.get(id(value))
+        if value is builtins.__dict__:
+            return _BUILTINS
+        if place := self._places.get(id(value)):
+            self._references.add(place)
+        return place
 
     def reducer_override(self, value: Any) -> Any:
         self._last, kind = value, type(value)
         if renewed := renewal.reduce(value):
+            self._renews = True
             return renewed
         if kind is CodeType:  # whole, with the file's name for tracebacks
             return marshal.loads, (marshal.dumps(value),)
@@ -151,34 +162,43 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is FunctionType and not self._is_imported(value):
             return self._reduce_function(value) if self._follows_functions else (int, ())
         if kind is CACHED and not is_found_by_name(value):
-            entries = cached_entries(value) if self._follows_functions else []
-            return (
-                _new_cached,
-                (value.__wrapped__, value.cache_parameters()),
-                entries or None,
-                None,
-                None,
-                caches.fill,
-            )
+            return self._reduce_cached(value)
         if kind is type(msgspec.Struct) and not is_found_by_name(value):  # its copy would have no fields
             return _reduce_struct(value)
         if issubclass(kind, threading.local):
             return _reduce_local(value)
-        if kind is WeakKeyDictionary:
+        if kind in weakref.ProxyTypes:  # which would pass for a second copy of its object
+            return weakref.proxy, (value.__repr__.__self__,)
+        if kind is weakref.WeakKeyDictionary:
             return kind, (), None, None, iter(list(value.items()))
         if kind is functools.cached_property:  # it has a lock, before Python 3.12
             return kind, (value.func,), {"attrname": value.attrname}
+        if kind is object and (place := _place_of_sentinel(value)):
+            return getattr, place
+        if _looks_up_missing_names(kind):
+            return object.__new__, (kind,), vars(value), None, None, _fill_object
+        if not issubclass(kind, type):
+            renewal.refuse_handle(value)
         reduced = super().reducer_override(value)
         if issubclass(kind, type) and isinstance(reduced, tuple) and reduced[2:]:  # it is sent whole
             return _new_class, (id(value), *reduced[:2]), *reduced[2:]
         return reduced
 
     def _is_imported(self, function: FunctionType) -> bool:
-        """A patch may have taken the name of what it wraps. If the import had made it, it would have a place."""
+        """A patch may bear the name of what it wraps. But all that a compared import made has a place."""
         is_patch = id(sys.modules.get(module_of(function))) in self._places
         return (
             is_found_by_name(function) and not is_patch and is_imported(function.__globals__.get("__name__"))
         )
+
+    def _reduce_cached(self, function: Any) -> tuple[object, ...]:
+        made = function.__wrapped__, function.cache_parameters()
+        entries = list(caches.entries(function))
+        held = cached_object(function) if self._follows_functions else []
+        with suppress(Unsendable):  # each process makes its own client or model
+            if held and _Pickler(self._places, follows_functions=False).pickled(held).is_small:
+                entries = [((), {}, held[0])]
+        return _new_cached, made, entries or None, None, None, caches.fill
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
         space, used = function.__globals__, globals_of(function)
@@ -199,11 +219,35 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return _new_function, made, (used, attributes), None, None, _fill_function
 
 
+def _place_of_sentinel(value: object) -> tuple[object, str] | None:
+    """A client may hold a library's `object()` for a default, and a copy would not be that."""
+    modules = (
+        each for name, each in sys.modules.copy().items() if type(each) is ModuleType and is_imported(name)
+    )
+    return next(
+        ((each, key) for each in modules for key, held in vars(each).copy().items() if held is value), None
+    )
+
+
+def _looks_up_missing_names(kind: Any) -> bool:
+    """Pickle asks such an object for `__setstate__` while it is empty, which often recurses without end."""
+    names = (
+        {name for base in kind.__mro__[:-1] for name in vars(base)} if hasattr(kind, "__getattr__") else set()
+    )
+    special = "__new__", "__slots__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
+    return {"__getattr__", "__dict__"} <= names and names.isdisjoint(special)
+
+
+def _fill_object(empty: object, attributes: dict[str, object]) -> None:
+    vars(empty).update(attributes)
+
+
 def _reduce_local(value: Any) -> tuple[object, ...]:
     """With this thread's attributes, and the arguments from which each other thread makes its own."""
     args, named, *_ = [each for each in gc.get_referents(value) if type(each) in (tuple, dict)] + [{}]
     named = {key: each for key, each in named.items() if type(key) is str}
-    return functools.partial(type(value), **named), args, dict(value.__dict__)
+    make: Callable[..., object] = type(value)
+    return functools.partial(make, **named), args, dict(value.__dict__)
 
 
 def _reduce_struct(kind: Any) -> tuple[object, ...]:

@@ -36,23 +36,28 @@ class Lifetime:
                 raise Invalid(f"{name} must be a whole number of {unit}, from 1, not {value!r}")
 
 
+async def prepare(
+    name: str, handler: Handler, hooks: StartHooks, lifetime: Lifetime, slots: int, warn: Callable[..., None]
+) -> "Isolated":
+    name, parcel = f"the isolated handler {name!r}", Parcel()
+    try:
+        doubts = await parcel.pack(handler, hooks, processes=slots + 1)
+    except Invalid as error:
+        raise Invalid(f"{name} cannot start: {error}") from None
+    if doubts:
+        said = (
+            "the processes of %s get nothing from %s. If they need that, do it in a hook with "
+            "@worker.on_start(per_process=True)"
+        )
+        warn(said, name, ", or from ".join(doubts))
+    return Isolated(name, parcel, lifetime, warn)
+
+
 class Isolated:
     is_loaded_ahead = True
 
-    def __init__(
-        self,
-        name: str,
-        handler: Handler,
-        hooks: StartHooks,
-        lifetime: Lifetime,
-        slots: int,
-        warn: Callable[..., None],
-    ) -> None:
-        self.name, self._lifetime, self._warn = f"the isolated handler {name!r}", lifetime, warn
-        try:
-            parcel = Parcel(handler, hooks, processes=slots + 1)
-        except Invalid as error:
-            raise Invalid(f"{self.name} cannot start: {error}") from None
+    def __init__(self, name: str, parcel: Parcel, lifetime: Lifetime, warn: Callable[..., None]) -> None:
+        self.name, self._lifetime, self._warn = name, lifetime, warn
         secrets = redaction.known_since(0)
         self._known_at_start = len(secrets)
         self._logs = logs.Listener()

@@ -19,7 +19,7 @@ def reseed() -> None:
     if numpy_random := sys.modules.get("numpy.random"):
         _reseed_numpy(numpy_random)
     if torch := sys.modules.get("torch"):
-        torch.default_generator.seed()
+        torch.seed()  # of every device
 
 
 def _reseed_numpy(module: Any) -> None:

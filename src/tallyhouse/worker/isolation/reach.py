@@ -11,10 +11,13 @@ from itertools import accumulate, product
 from types import BuiltinFunctionType, CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
-from tallyhouse.worker.isolation.pickling import codes_in, globals_of, is_imported, module_of, operands
+from tallyhouse.worker.isolation.pickling import Place, codes_in, globals_of, is_imported, module_of, operands
 
 PLAIN = (str, bytes, int, float, bool, type(None))
-CODE = type, FunctionType, BuiltinFunctionType
+_NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
+_CODE = type, FunctionType, BuiltinFunctionType
+# The parts of Python's library that keep a program's set-up. The rest, and NumPy, are left to `settings`.
+_KEEPING = {"calendar", "copyreg", "gettext", "mimetypes", "sqlite3", "ssl", "urllib", "xml"}
 _LOOKUPS = {"eval", "exec", "globals"}
 _IMPORTS = {"import_module", "__import__", "modules"}
 _BY_NAME = {"LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"}
@@ -32,9 +35,31 @@ def package_of(module: str) -> str:
     return package[1:] if package.startswith("_") and package[1:] in sys.modules else package
 
 
+def home_of(value: Any) -> str:
+    """The package that a module, class or function is part of, or that an object's class is."""
+    if issubclass(type(value), ModuleType):
+        return package_of(str(object.__getattribute__(value, "__dict__").get("__name__")))
+    is_code = issubclass(type(value), _CODE) or type(value).__name__ == "cython_function_or_method"
+    return package_of(module_of(value if is_code else type(value)))
+
+
+def libraries_named(reach: "Reach", own: dict[str, ModuleType]) -> set[str]:
+    """Those that the program can have set up: `reach` has them, or one of its modules does."""
+    held = (
+        each for module in (sys.modules["__main__"], *own.values()) for each in vars(module).copy().values()
+    )
+    named = {*reach.packages, *map(home_of, held)} - set(map(package_of, own)) - {"cloudpickle", "numpy"}
+    return {name for name in named if is_library(name) or name in _KEEPING}
+
+
+def unwrapped(value: Any) -> Any:
+    return value.__func__ if type(value) in (staticmethod, classmethod) else value
+
+
 def is_the_scripts(value: object) -> bool:
     """Whether it is a function of the script, which no import makes."""
-    return type(value) is FunctionType and value.__globals__ is vars(sys.modules["__main__"])
+    function = unwrapped(value)
+    return type(function) is FunctionType and function.__globals__ is vars(sys.modules["__main__"])
 
 
 def own_modules(functions: Sequence[object]) -> dict[str, ModuleType]:
@@ -52,6 +77,15 @@ def own_modules(functions: Sequence[object]) -> dict[str, ModuleType]:
     return own
 
 
+def places_in(variables: Iterable[tuple[Place, object]]) -> dict[int, Place]:
+    """The first place of each object whose identity may matter, by id."""
+    places: dict[int, Place] = {}
+    for place, value in variables:
+        if not issubclass(type(value), _NO_IDENTITY) and not place[1].startswith("__"):
+            places.setdefault(id(value), place)
+    return places
+
+
 class Reach:
     """It errs on the side of more: a name that any reached code uses counts in every reached module."""
 
@@ -60,17 +94,15 @@ class Reach:
         self.packages: set[str] = set()  # of every module, class and function that it reaches
         self.uses_hash = False
         self.names: set[str] = set()
+        self.places: dict[int, Place] = {}
         self.numbers: dict[str, int] = {}  # global variables that might be descriptors
         self.looks_up_names = False  # whether code of the script's may use any of its variables
         self.subclasses: dict[int, type] = {}  # of reached classes, if reached code asks for any class's
         self._classes: list[type] = []
         self._own = own
-        self._places = {
-            id(value): (name, key)
-            for name, module in reversed(own.items())
-            for key, value in vars(module).copy().items()
-            if not issubclass(type(value), (*CODE, tuple, ModuleType, logging.Logger)) and key[:2] != "__"
-        }
+        self._all_places = places_in(
+            ((name, key), value) for name, module in own.items() for key, value in vars(module).copy().items()
+        )
         seen: dict[int, object] = {}
         found = list(roots)
         while found:
@@ -94,7 +126,8 @@ class Reach:
 
     def _beyond(self, value: Any) -> Iterable[object]:
         kind = type(value)
-        if place := self._places.get(id(value)):
+        if place := self._all_places.get(id(value)):
+            self.places[id(value)] = place
             self.modules[place[0]] = self._own[place[0]]
             self.names.add(place[1])
         if issubclass(kind, ModuleType):
@@ -102,7 +135,7 @@ class Reach:
                 self.modules[name] = value
                 self.packages.add(package_of(name))
             return ()
-        if issubclass(kind, CODE):
+        if issubclass(kind, _CODE):
             self.packages.add(package_of(module_of(value)))
         if kind is FunctionType:
             parts = value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)
@@ -132,7 +165,7 @@ class Reach:
         used = globals_of(function)
         self.numbers.update({name: value for name, value in used.items() if type(value) is int})
         yield from used.values()
-        homes = [module_of(each) for each in used.values() if issubclass(type(each), CODE)]
+        homes = [module_of(each) for each in used.values() if issubclass(type(each), _CODE)]
         packages = {
             package_of(name) for name in (*homes, *operands(function.__code__, "IMPORT_NAME")) if name
         }

@@ -16,6 +16,10 @@ from typing import Any
 
 import numpy as np
 
+from tallyhouse.worker.process import DESCRIPTORS
+
+OPEN_FILE = "open file"
+HANDLES = {"fd", "fileno", "handle"}
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 _KINDS: list[tuple[Any, str]] = [
@@ -54,7 +58,7 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
     if kind is ThreadPoolExecutor:
         busy = "_work_queue", "_idle_semaphore", "_threads"
         return kind, (), {name: each for name, each in vars(value).items() if name not in busy}
-    if package.startswith("httpcore") and module.endswith(("connection_pool", "proxy")):  # of httpx
+    if package.startswith("httpcore") and hasattr(kind, "connections"):  # the pool of an httpx client
         return object.__new__, (kind,), vars(value) | {"_connections": [], "_requests": []}
     if kind is ssl.SSLContext:
         return _reduce_tls(value)
@@ -74,15 +78,28 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
     return None
 
 
+def refuse_handle(value: Any) -> None:
+    """An object that guards such a number with a lock has a file or a pointer in it."""
+    attributes = object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}
+    if any(type(each) in _LOCKS for each in attributes.values()):
+        for name, each in attributes.items():
+            if type(each) is int and each >= 0 and name.lstrip("_") in HANDLES:
+                raise Unsendable(f"a {type(value).__name__} with the descriptor `{name}`")
+
+
 def _reduce_file(file: Any) -> tuple[Any, ...]:
     """Only appending is the same from many processes as from one."""
     mode, name = getattr(file, "mode", ""), getattr(file, "name", None)
-    if type(file) in (io.TextIOWrapper, io.BufferedWriter, io.FileIO) and mode in ("a", "at", "ab"):
-        if not file.closed and os.path.exists(path := os.readlink(f"/proc/self/fd/{file.fileno()}")):
-            file.flush()
-            return open, (path, mode, 0) if mode == "ab" else (path, mode, 1, file.encoding, file.errors)
-    what = f"the open file {name}" if isinstance(name, str) else "an open file"
+    is_log = type(file) in (io.TextIOWrapper, io.BufferedWriter, io.FileIO) and mode in ("a", "at", "ab")
+    if is_log and not file.closed and os.path.exists(path := os.readlink(f"{DESCRIPTORS}/{file.fileno()}")):
+        file.flush()
+        return _open_log, (path, mode, 0) if mode == "ab" else (path, mode, 1, file.encoding, file.errors)
+    what = f"the {OPEN_FILE} {name}" if isinstance(name, str) else f"an {OPEN_FILE}"
     raise Unsendable(what, is_shared=mode in ("r+", "rb+", "r+b"))
+
+
+def _open_log(*args: Any) -> object:
+    return open(*args)
 
 
 def _reduce_tls(context: ssl.SSLContext) -> tuple[Any, ...]:

@@ -1,20 +1,13 @@
-"""Set-up that no variable shows, since native code keeps it.
+"""Set-up that no copy of a library's variables carries, since it lies in native code or in a thread.
 
-The usual settings are read and set again. Any other shows only in the program's code, as a call of a library's
-native function whose result is dropped. Each process must make that too, or the program say that once is enough.
+Beyond the usual `settings`, it shows only in the program's code, as a call whose
+result is dropped. Each process must make that call too, or the program must say that once is enough.
 """
 
-import csv
-import decimal
 import inspect
-import locale
-import multiprocessing
 import os
-import socket
 import sys
-import tempfile
 import threading
-import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
@@ -22,15 +15,16 @@ from functools import partial
 from itertools import pairwise
 from traceback import walk_stack
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple, cast
-
-import numpy as np
+from typing import Any, NamedTuple
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.isolation.pickling import CACHED, is_imported, module_of, operands
-from tallyhouse.worker.isolation.reach import Reach, is_library, package_of
+from tallyhouse.worker.isolation.reach import Reach, home_of, is_library, package_of
+from tallyhouse.worker.isolation.settings import of_interpreter, of_libraries
 
+_KEEPING = {"codecs", "csv"}  # of Python's library, with registries in native code
+_KNOWN = {"dotenv", "numpy"}  # whose set-up is in the environment, or among the `settings`
 _CALLS = "CALL", "CALL_KW", "CALL_FUNCTION_EX"
 _COMPREHENSIONS = {"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"}
 
@@ -45,63 +39,42 @@ class Body(NamedTuple):
 class Call(NamedTuple):
     name: str  # as the program wrote it
     target: object
+    package: str  # that it goes into
     is_dropped: bool
     where: str
 
 
-def settings(reach: Reach) -> list[tuple[Any, ...]]:
-    """Each as a function and its arguments."""
-    found: list[tuple[Any, ...]] = [
-        (_set_authkey, bytes(multiprocessing.current_process().authkey)),  # for a manager's proxies
-        (_set_start_method, multiprocessing.get_start_method(allow_none=True)),
-        (sys.setrecursionlimit, sys.getrecursionlimit()),
-        (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
-        (socket.setdefaulttimeout, socket.getdefaulttimeout()),
-        (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
-        (csv.field_size_limit, csv.field_size_limit()),
-        (partial(np.seterr, **np.geterr()),),
-        (partial(np.set_printoptions, **np.get_printoptions()),),
-        (setattr, tempfile, "tempdir", tempfile.tempdir),
-        (decimal.setcontext, decimal.getcontext()),
-        (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
-    ]
-    if "torch" in reach.packages and (torch := sys.modules.get("torch")):
-        found += [
-            (torch.set_num_threads, torch.get_num_threads()),
-            (torch.set_default_dtype, torch.get_default_dtype()),
-            (torch.set_grad_enabled, torch.is_grad_enabled()),
-            (torch.set_float32_matmul_precision, torch.get_float32_matmul_precision()),
-        ]
-        if mode := torch.get_deterministic_debug_mode():
-            found.append((torch.set_deterministic_debug_mode, mode))
-    return found
-
-
-def _set_warnings(filters: list[Any]) -> None:
-    warnings.resetwarnings()
-    cast(list[Any], warnings.filters).extend(filters)
-
-
-def _set_authkey(key: bytes) -> None:
-    multiprocessing.current_process().authkey = key
-
-
-def _set_start_method(method: str | None) -> None:
-    multiprocessing.set_start_method(method, force=True)
-
-
-def check(handler: object, hooks: StartHooks, reach: Reach, own: Mapping[str, ModuleType]) -> None:
+def check(
+    handler: object,
+    hooks: StartHooks,
+    reach: Reach,
+    own: Mapping[str, ModuleType],
+    copied: set[str],
+    uncopied: Mapping[str, str],
+) -> list[str]:
+    """Given the libraries with changes that are `copied`, and that are not. Returns what is only doubtful."""
     once = [body._replace(is_hook=True) for body in _bodies_of(hooks.saying(None), own)]
     made = list(_calls([*_bodies_running(own), *once], own))
     said = _calls(_bodies_of([handler, *hooks.saying(True), *hooks.saying(False)], own), own)
-    settled = {id(call.target) for call in said} | {id(setter) for setter, *_ in settings(reach)}
+    settled = {id(call.target) for call in said if call.target is not None} | {
+        id(each[0]) for each in (*of_interpreter(), *of_libraries(reach))
+    }
+    doubts = [what for library, what in uncopied.items() if library in reach.packages]
     for call in made:
-        if _sets_up(call, reach) and id(call.target) not in settled:
+        is_foreign = (
+            is_library(call.package) and not _is_ours(call.package, own) and call.package not in _KNOWN
+        )
+        if not call.is_dropped or id(call.target) in settled or not (is_foreign or call.package in _KEEPING):
+            continue
+        what = "native state" if _is_native(call.target) else uncopied.get(call.package)
+        if what and call.package in reach.packages:
             raise Invalid(
-                f"its processes would miss what `{call.name}` set up "
-                f"({call.where}). Do that in a hook with @worker.on_start(per_process=True), "
-                "or with per_process=False if they do not need it"
+                f"its processes would miss what `{call.name}` set up ({call.where}), since no copy can be "
+                f"made of {what}. Do that in a hook with @worker.on_start(per_process=True), or with "
+                "per_process=False if they do not need it"
             )
+        if call.package not in copied:
+            doubts.append(f"`{call.name}` ({call.where})")
     if reach.uses_hash and os.environ.get("PYTHONHASHSEED", "random") in ("", "random"):
         imports = [body for name in own.keys() & reach.modules for body in _body_of_module(own[name])]
         for call in [*made, *_calls([*imports, *_bodies_of(hooks.saying(False), own)], own)]:
@@ -110,16 +83,22 @@ def check(handler: object, hooks: StartHooks, reach: Reach, own: Mapping[str, Mo
                     f"it uses hash(), as the program did ({call.where}), and each interpreter hashes text in "
                     "its own way. Use zlib.crc32 or hashlib, or start the worker with PYTHONHASHSEED=0"
                 )
+    return doubts
 
 
-def _sets_up(call: Call, reach: Reach) -> bool:
-    if not call.is_dropped or type(call.target) is not BuiltinFunctionType:
-        return False
-    package = package_of(module_of(call.target))
-    return (
-        package in reach.packages
-        and is_imported(package)
-        and (is_library(package) or package in ("csv", "codecs"))
+def _is_native(function: Any) -> bool:
+    """Or a thin wrapper, which calls a native function of its own package for the effect."""
+    if type(function) is not FunctionType:
+        return (
+            type(function).__name__.endswith("function_or_method")
+            and package_of(module_of(function)) != "numpy"
+        )
+    calls = _calls_in(Body(function.__code__, function.__globals__))
+    return any(
+        call.is_dropped
+        and type(call.target) is BuiltinFunctionType
+        and call.package == package_of(module_of(function))
+        for call in calls
     )
 
 
@@ -183,12 +162,19 @@ def _calls_in(body: Body) -> Iterator[Call]:
             names[start] = [str(step.argval)]
         elif step.opname in _CALLS and after.offset <= body.end and start in names:
             path, where = names.pop(start), f"{body.code.co_filename}, line {start[0]}"
-            target = space.get(path[0])
+            target = home = space.get(path[0])
+            is_named = issubclass(
+                type(home), ModuleType | type | FunctionType | BuiltinFunctionType
+            )  # or it is copied
             for name in path[1:]:
-                target = inspect.getattr_static(target, name, None)
+                is_module, target = (
+                    issubclass(type(target), ModuleType),
+                    inspect.getattr_static(target, name, None),
+                )
+                home = target if is_module and target is not None else home
             is_dropped = after.opname == "POP_TOP" or (body.is_hook and after.opname == "RETURN_VALUE")
-            yield Call(f"{'.'.join(path)}(...)", target, is_dropped, where)
+            yield Call(f"{'.'.join(path)}(...)", target, home_of(home) if is_named else "", is_dropped, where)
 
 
 def _is_ours(module: str | None, own: Mapping[str, ModuleType]) -> bool:
-    return module in own or not is_imported(module)
+    return module in own or not is_imported(module) or any(name.startswith(f"{module}.") for name in own)
