@@ -128,8 +128,7 @@ async def grade(task):
     "last", ["worker.run()", "asyncio.run(worker.serve())", "uvloop.run(worker.serve())"]
 )
 def test_an_exit_in_a_handlers_protocol_does_not_end_the_worker(gateway, profile, last):
-    methods = ["data_received", "eof_received"]
-    methods += [] if "uvloop" in last else ["connection_made", "connection_lost"]  # see tests/known
+    methods = ["data_received", "eof_received", "connection_made", "connection_lost"]
     with script(profile, EXITING_PROTOCOL, last=last) as process:
         gateway.accept()
         assert {gateway.ask(origin, method)[1] for origin, method in enumerate(methods, 1)} == {1}

@@ -12,6 +12,7 @@ import threading
 import traceback
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
@@ -50,6 +51,12 @@ _WAITS = "_tallyhouse_waits"  # on a future: each `Wait` for it, by callback
 _SCHEDULERS = {"call_soon": 0, "call_soon_threadsafe": 0, "call_later": 1, "call_at": 1}
 _SCHEDULERS |= {"add_reader": 1, "add_writer": 1}
 _SCHEDULERS |= {"_add_reader": 1, "_add_writer": 1}  # by which asyncio's own transports call a protocol
+# Those that take a protocol's factory. uvloop calls the protocol's first and last methods past any scheduler.
+_CONNECTORS = (
+    *("create_connection", "create_unix_connection", "create_datagram_endpoint", "connect_accepted_socket"),
+    *("create_server", "create_unix_server", "connect_read_pipe", "connect_write_pipe"),
+    *("subprocess_exec", "subprocess_shell"),
+)
 
 
 def watch(loop: asyncio.AbstractEventLoop) -> None:
@@ -60,6 +67,8 @@ def watch(loop: asyncio.AbstractEventLoop) -> None:
         for name, place in _SCHEDULERS.items():
             if hasattr(loop, name):
                 vars(loop)[name] = partial(_schedule, getattr(loop, name), place)
+        if not isinstance(loop, asyncio.BaseEventLoop):
+            vars(loop).update({name: partial(_connect, getattr(loop, name)) for name in _CONNECTORS})
 
 
 def left_running(calls: ThreadCalls) -> list[Future[None]]:
@@ -157,6 +166,19 @@ def _schedule(plain: Callable[..., Any], place: int, *args: Any, **options: Any)
     ):
         return plain(*args, **options)
     return plain(*args[:place], _call_without_exit, *args[place:], **options)
+
+
+def _connect(
+    plain: Callable[..., Any], protocol_factory: Callable[[], object], *args: Any, **options: Any
+) -> Any:
+    def guarded() -> object:
+        protocol = protocol_factory()
+        with suppress(AttributeError):  # it is native, or has slots
+            for name in "connection_made", "connection_lost":
+                setattr(protocol, name, partial(_call_without_exit, getattr(protocol, name)))
+        return protocol
+
+    return plain(protocol_factory if thread_calls.get() is None else guarded, *args, **options)
 
 
 def _call_without_exit(callback: Callable[..., object], *args: object) -> None:
