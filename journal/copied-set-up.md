@@ -20,7 +20,8 @@ boto3 and openai, with servers on loopback. The right answer is a fork's, or the
 | Compare only the libraries that the program names, with two fresh imports | Chosen. 108 right, 3 refused with the cure, and 1 failed task. |
 
 The refused three use a module's SQLite connection, `hash`, and an exporter's thread. The fourth unpickles a class of the script's that it never names.
-The design was mended against these same programs, so unseen ones will do worse. A Jupyter kernel and a pytest test each used a warmed openai client, pandas, Matplotlib and a log.
+The design was mended against these same programs. Of ten written afterwards, 8 were right, and 2 were refused: a script's `csv.writer`, and its compiled Jinja template.
+A Jupyter kernel and a pytest test each used a warmed openai client, pandas, Matplotlib and a log.
 Both answered rightly, and the server saw the set-up's request once.
 
 ## What each part gained
