@@ -1,4 +1,4 @@
-"""Puts calm.toml's full load on three real nodes, from the light fleet. Six cores are enough.
+"""Puts calm.toml's full load on real nodes, from the light fleet. Six cores are enough for three.
 
 Run `python tools/storm/light.py [--wave] [--kill] [--meter FOLDER]`. It prints the CPU of each role, and the
 answer times. The fleet's own CPU shows how slow the host was, so compare builds by the ratio.
@@ -135,6 +135,7 @@ def cpu_s(pids):
 
 @click.command()
 @click.option("--python", default=sys.executable, help="The nodes', to measure another build.")
+@click.option("--nodes", default=3, help="Five or more hold five replicas of each shard.")
 @click.option("--gateways", type=int, help="On each node.")
 @click.option("--relay", default=400, help="Workers behind each.")
 @click.option("--jobs", default=500)
@@ -149,7 +150,7 @@ def main(python, folder, **given):
     # The light relays cannot obey an order to move.
     with (
         meter.measuring(folder, balancing=False),
-        LocalCluster(tls=True, gateways=options.gateways) as cluster,
+        LocalCluster(nodes=options.nodes, tls=True, gateways=options.gateways) as cluster,
     ):
         storm = Storm(cluster, options)
         try:
