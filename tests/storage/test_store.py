@@ -34,7 +34,7 @@ def write(store, index, entry, cut=0):
         return store.perform(job)
     threading.Thread(target=appender.serve).start()
     try:
-        return store.finish(appender)
+        return None if store.finish(appender) else store.perform(job)
     finally:
         appender.stop()
 

@@ -214,7 +214,10 @@ class Host:
             self._log_jobs.put(job)
 
     def _appended(self) -> None:
-        self._finish(self._log_line[0], self._store.finish(self._appender))
+        if self._store.finish(self._appender):
+            self._finish(self._log_line[0], None)
+        else:
+            self._log_jobs.put(self._log_line[0])
 
     def _finish(self, job: Job, result: Result | Exception) -> None:
         if isinstance(result, Exception) and not isinstance(result, OSError):

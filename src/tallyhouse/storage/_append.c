@@ -10,25 +10,12 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-/* Returns 0, or an error's number. After a short write, the next attempt gives the reason. */
-static int write_synced(const char *path, off_t offset, struct iovec parts[2], int uncache) {
-    int error = 0, descriptor = open(path, O_WRONLY | O_DSYNC | O_CLOEXEC);
-    if (descriptor < 0) return errno;
-    while (!error && parts[0].iov_len + parts[1].iov_len) {
-        ssize_t written = pwritev(descriptor, parts, 2, offset);
-        if (written <= 0) {
-            error = !written ? EIO : errno == EINTR ? 0 : errno;
-            continue;
-        }
-        offset += written;
-        for (struct iovec *part = parts; part < parts + 2; part++) {
-            size_t done = Py_MIN((size_t)written, part->iov_len);
-            *part = (struct iovec){(char *)part->iov_base + done, part->iov_len - done};
-            written -= done;
-        }
-    }
+static int write_synced(const char *path, off_t offset, const struct iovec parts[2], int uncache) {
+    int descriptor = open(path, O_WRONLY | O_DSYNC | O_CLOEXEC);
+    if (descriptor < 0) return 0;
+    int is_done = pwritev(descriptor, parts, 2, offset) == (ssize_t)(parts[0].iov_len + parts[1].iov_len);
     if (uncache) posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-    return close(descriptor) && !error ? errno : error;
+    return !close(descriptor) && is_done;
 }
 
 static int overwrite_own(const char *path, struct iovec data) {
@@ -46,8 +33,7 @@ typedef struct {
     PyObject_HEAD
     sem_t begun;
     int ended; /* an eventfd */
-    atomic_bool is_stopped, is_marked;
-    atomic_int error;
+    atomic_bool is_stopped, is_done;
     PyObject *path, *header, *body, *mark_path, *mark; /* NULL between writes */
     long long offset;
     int uncache;
@@ -60,8 +46,8 @@ static PyObject *serve(Appender *self, PyObject *unused) {
     while (!self->is_stopped) {
         if (sem_wait(&self->begun) || self->is_stopped) continue;
         struct iovec parts[2] = {part_of(self->header), part_of(self->body)};
-        self->error = write_synced(PyBytes_AS_STRING(self->path), self->offset, parts, self->uncache);
-        self->is_marked = !self->error && overwrite_own(PyBytes_AS_STRING(self->mark_path), part_of(self->mark));
+        self->is_done = write_synced(PyBytes_AS_STRING(self->path), self->offset, parts, self->uncache) &&
+                        overwrite_own(PyBytes_AS_STRING(self->mark_path), part_of(self->mark));
         eventfd_write(self->ended, 1);
     }
     Py_END_ALLOW_THREADS
@@ -99,11 +85,9 @@ static PyObject *finish(Appender *self, PyObject *unused) {
     REQUIRE(self->path && !self->is_stopped);
     for (eventfd_t count; eventfd_read(self->ended, &count);)
         if (errno != EINTR) return PyErr_SetFromErrno(PyExc_OSError);
-    PyObject *is_marked = (errno = self->error)
-        ? PyErr_SetFromErrnoWithFilename(PyExc_OSError, PyBytes_AS_STRING(self->path))
-        : PyBool_FromLong(self->is_marked);
+    int is_done = self->is_done;
     let_go(self);
-    return is_marked;
+    return PyBool_FromLong(is_done);
 }
 
 static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {

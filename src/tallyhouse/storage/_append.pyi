@@ -27,7 +27,7 @@ class Appender:
         """Write to a file that exists, and sync it. Only then overwrite the mark's file."""
 
     def finish(self) -> bool:
-        """Wait for the write, and raise its OSError if it failed.
+        """Wait for the write, and return whether all of that was done.
 
-        Returns False, with the mark as it was, unless its file is there, is this user's and has one name.
+        The mark is left as it was unless its file is there, is this user's and has no other name.
         """

@@ -130,7 +130,8 @@ class LogFiles:
         self._folder.write(draft.segment, draft.offset, [draft.header, draft.body])
         if not draft.offset:
             self._folder.sync()
-        self.finish(is_marked=False)
+        self._mark.set(draft.stamp)
+        self.finish()
 
     def begin(self, write: Write, appender: Appender) -> bool:
         """Start an `append` without waiting, unless it needs more than one write to one file."""
@@ -141,12 +142,10 @@ class LogFiles:
         appender.begin(path, offset, header, body, len(body) >= BULK_BYTES, *mark)
         return True
 
-    def finish(self, is_marked: bool) -> None:
-        """The record is synced."""
+    def finish(self) -> None:
+        """The record is synced and marked."""
         assert self._torn
         write, segment, offset, header, body, stamp = self._torn
-        if not is_marked:
-            self._mark.set(stamp)
         self._torn = None
         self._note(write, None if offset else segment, stamp, len(header) + len(body))
         self._cut(write.cut)

@@ -85,12 +85,11 @@ class Store:
         """Whether the appender has taken it, and `finish` is to follow. Any other write is for `perform`."""
         return self._log.begin(write, appender)
 
-    def finish(self, appender: Appender) -> Result:
-        try:
-            self._log.finish(appender.finish())
-        except OSError as error:
-            return error
-        return None
+    def finish(self, appender: Appender) -> bool:
+        """Whether the write is done. If not, `perform` starts it afresh, and says why if it fails too."""
+        if is_done := appender.finish():
+            self._log.finish()
+        return is_done
 
     def _open_snapshot(self) -> tuple[Snapshot | None, list[str]]:
         try:
