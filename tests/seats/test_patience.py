@@ -353,3 +353,27 @@ def test_a_seat_that_two_workers_have_is_not_failed_while_one_still_works_on_it(
     bench.run(0.5)
     assert first.tasks[0].seat == second.tasks[0].seat
     assert bench.labels() == {"fresh": 1, "running": 1}
+
+
+@pytest.mark.parametrize("fate", [drain, lambda _, worker: worker.hang_up()])
+@pytest.mark.parametrize("is_sent_away", [False, True])
+def test_a_seats_worker_is_awaited_when_its_other_worker_leaves_the_same_gateway(fate, is_sent_away):
+    bench = Bench(fanout=1, deadline=30, patience=8)
+    [first] = bench.hire("a")
+    bench.submit()
+    [second] = bench.hire("a")
+    bench.run(0.5)
+    first.freeze()
+    bench.run(3.5)
+    assert second.tasks
+    first.frozen = False
+    bench.run(5)
+    first.freeze()
+    if is_sent_away:
+        first.node.gateway.connections.close(first.connection, Cause.EXCUSED)
+    bench.run(1.5)
+    fate(bench, second)
+    bench.run(6)
+    assert bench.labels() == {"unknown": 1}
+    bench.run(0.7)
+    assert bench.labels() == {"silent": 1}

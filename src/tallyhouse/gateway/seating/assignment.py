@@ -315,17 +315,13 @@ class Assignment(Struct, eq=False, gc=False):
         self.loose, self.has_untold_failure = (), False
         finished = self._follow_closings(roster, leases, now) if has_unleased else b""
         if self._absences or self._ended:
-            unheld = ~unpack(running)
-            recent = (
-                (when, seats & unheld) for when, seats in self._absences.items() if when[0] > now - KEPT_S
-            )
-            self._absences, self._ended = (
-                {when: seats for when, seats in recent if seats},
-                self._ended & unheld,
-            )
+            self._forget_absences(unpack(running), now)
         if self._packed_zones is None:
             self._packed_zones = {zone: pack(seats) for zone, seats in self.zones.items() if seats}
-        able = roster.unbenched(leases.able, self.need)
+        able, also_silent = roster.unbenched(leases.able, self.need), b""
+        if unheard and self._may_repeat:
+            others = bitmaps.union((self._ended, *self._absences.values(), *map(unpack, missed.values())))
+            also_silent = pack(others & bitmaps.union(map(unpack, unheard.values())))
         return RoundSeats(
             key=self.key,
             fills=self.fills,
@@ -346,7 +342,17 @@ class Assignment(Struct, eq=False, gc=False):
             finished=finished,
             versatile=self._versatile(self.panel, roster) if self.panel else b"",
             ended=pack(self._ended),
+            also_silent=also_silent,
         )
+
+    def _forget_absences(self, running: Bitmap, now: float) -> None:
+        """The old ones, and those whose workers are back. A seat may be running with another worker."""
+        self._ended &= ~running
+        if back := running & bitmaps.union(self._absences.values()):
+            holds = self.holds
+            back &= ~bitmaps.of_numbers(holds.seats[(holds.leases == NO_LEASE) & (holds.seats != NO_SEAT)])
+        recent = ((when, seats & ~back) for when, seats in self._absences.items() if when[0] > now - KEPT_S)
+        self._absences = {when: seats for when, seats in recent if seats}
 
     def _attempts_of(self, seats: Bitmap) -> Column:
         """The attempt under which each of these seats was last dealt here."""

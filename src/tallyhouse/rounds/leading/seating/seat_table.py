@@ -283,6 +283,8 @@ class SeatTable:
                 shortened |= closed & ~lost
                 waits.cut_short(closed)
             waits.await_closed(closed if absence.was_silent else seats & ~settled, absence.since)
+        if report.also_silent:
+            silenced |= lost & unpack(report.also_silent)
         if silenced and witness.silent_since > witness.hearing.ran_out(waits.patience, clock):
             waits.await_silent(silenced, witness.silent_since)
             share.silenced |= silenced & ~held
