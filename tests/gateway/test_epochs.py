@@ -7,7 +7,8 @@ from tallyhouse.consensus.ballot import EPOCH_SHIFT
 from tallyhouse.gateway.epochs import tag_of
 from tallyhouse.gateway.ticket_rules import TICKET, Ticket, mac_of
 from tallyhouse.model.outcome import Code
-from tallyhouse.rounds.replicated.entry import FORMAT, Entry
+from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
+from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
 from tests.gateway.bench import NEED, Bench
 from tests.seats.bench import Bench as Cluster
@@ -91,7 +92,8 @@ def test_every_leader_of_an_epoch_names_the_same_survivors():
     shard, term = cluster.shards[1], (FIRST << EPOCH_SHIFT) + 1
     assert shard.machine.survivors(term) == {0: {1: 2}}
     shard.machine.apply(Entry(FORMAT, shard.machine.clock, term=term))
-    shard.machine.jobs[1].opened += 1
+    third = CheckedSubmit(Submit(job=1, input=b"\0", request=b"third"), 0, Open(1, shard.machine.clock, 0))
+    shard.machine.apply(Entry(FORMAT, shard.machine.clock, commands=[third]))
     shard.restore(shard.snapshot()(), cluster.now)
     assert shard.machine.survivors(term + 1) == {0: {1: 2}}
     assert shard.machine.survivors(SECOND << EPOCH_SHIFT) == {0: {1: 2}, FIRST: {1: 3}}
