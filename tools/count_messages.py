@@ -193,21 +193,29 @@ class Cluster:
         return data
 
 
-def measure(nodes: int, relayed: bool, deaths: float, queued: str | None) -> list[str]:
-    cluster = Cluster(nodes, relayed, queued)
-    cluster.run(JOIN_S)
-    cluster.create_jobs()
-    cluster.run(WARM_S)
-    cluster.counts.clear()
-    cluster.statuses.clear()
-    cluster.run(TIMED_S, deaths)
+def measure(sizes: tuple[int, ...], relayed: bool, deaths: float, queued: str | None) -> list[Cluster]:
+    """All run in step, so that they share the host's caches and its noise."""
+    clusters = [Cluster(nodes, relayed, queued) for nodes in sizes]
+    for cluster in clusters:
+        cluster.run(JOIN_S)
+        cluster.create_jobs()
+        cluster.run(WARM_S)
+        cluster.counts.clear()
+        cluster.statuses.clear()
+    for _ in range(round(TIMED_S / STEP_S)):
+        for cluster in clusters:
+            cluster.run(STEP_S, deaths)
+    return clusters
+
+
+def describe(nodes: int, cluster: Cluster) -> list[str]:
     counts, seals = cluster.counts, cluster.statuses.total()
     each = {name: count / counts["results"] for name, count in counts.items()}
     return [
         str(nodes),
         f"{GATEWAYS * nodes * REPLICAS:,}",
         *(f"{counts[kind] / TIMED_S / nodes:,.0f}" for kind in ("reports", "updates")),
-        f"{each['reports'] + each['updates']:.2f}",
+        f"{each['reports'] + each['updates']:.3f}",
         f"{each['bytes']:,.0f}",
         *(f"{each[part] * 1e6:.1f}" for part in ("leaders", "gateways")),
         f"{counts['elapsed'] / seals * 1000:.0f}",
@@ -225,7 +233,8 @@ def main(sizes: tuple[int, ...], direct: bool, deaths: float, queued: str | None
         "Nodes", "Gateways' links a node", "Reports a second a node", "Updates", "Messages a result",
         "Bytes", "Leaders' µs", "Gateways' µs", "Mean round, ms", "Complete",
     ]  # fmt: skip
-    rows = (measure(nodes, not direct, deaths, queued) for nodes in sizes or (3, 12, 24, 48))
+    sizes = sizes or (3, 12, 24)
+    rows = map(describe, sizes, measure(sizes, not direct, deaths, queued))
     for row in itertools.chain([heads, ["---"] * len(heads)], rows):
         print(f"| {' | '.join(row)} |", flush=True)
 
