@@ -28,6 +28,7 @@ from tallyhouse.wire.mesh import (
     IDLE_SILENT_S,
     LEAD_BEAT_S,
     LEAD_SILENT_S,
+    LONGEST_POLL_S,
     Deaf,
     Lead,
     NewView,
@@ -89,6 +90,7 @@ class Mesh(Handler):
         self._complained_at: dict[str, float] = {}  # by node
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._resting: set[int] = set()  # the groups whose leaders last said so
+        self._polling: set[Link] = set()  # those of leaders that have made this gateway a bystander
         self._looks = Beats()
         self._elected = asyncio.Event()
         self._relayed_at = -math.inf
@@ -152,7 +154,9 @@ class Mesh(Handler):
 
     def is_led(self) -> bool:
         """Whether any group's leader is in touch, if only through a follower."""
-        return monotonic() - self._relayed_at < IDLE_SILENT_S or any(map(self.leader, self._leaders))
+        now, links = monotonic(), (link for _, link in self._leaders.values())
+        is_heard = any(now - link.heard < self._silent_s(link) - self._leeway_s(link) for link in links)
+        return is_heard or now - self._relayed_at < IDLE_SILENT_S
 
     async def call(self, group: int, call: Any, reply: Any = Raw, patience: float = 0.15) -> Any:
         """Ask the group's leader, once. Unavailable if none appears in time, or it is lost meanwhile."""
@@ -184,6 +188,7 @@ class Mesh(Handler):
         group = link.greeting.group
         del self.links[group, link.greeting.to]
         self._jams.pop(link, None)
+        self._polling.discard(link)
         self._depose(group, link)
         self.on_closed(group, link)
 
@@ -202,6 +207,8 @@ class Mesh(Handler):
             if message.heard:
                 self._relayed_at = monotonic()
         elif not isinstance(message, Lead):
+            if isinstance(message, Update):
+                (self._polling.add if message.stand_by else self._polling.discard)(link)
             self.on_notice(group, link, message)
         elif not message.leading:
             self._depose(group, link)
@@ -228,7 +235,7 @@ class Mesh(Handler):
             if now - max(link.heard, awake) > self._silent_s(link) + UNLED_S:
                 self._abandon(link)
         for _, link in self._leaders.values() if self._role == "gateway" else ():
-            silent_s = now - max(link.heard, awake)
+            silent_s = now - max(link.heard, awake) - self._leeway_s(link)
             if link.greeting.group != CATALOG and silent_s > DEAF_S + self.stalls.extra_s:
                 link.send(Deaf())
 
@@ -275,7 +282,10 @@ class Mesh(Handler):
     def _silent_s(self, link: Link) -> float:
         group = link.greeting.group
         idle = self._role == "gateway" or group == CATALOG or group in self._resting
-        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.stalls.extra_s
+        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.stalls.extra_s + self._leeway_s(link)
+
+    def _leeway_s(self, link: Link) -> float:
+        return LONGEST_POLL_S if link in self._polling else 0.0
 
     def _depose(self, group: int, link: Link) -> None:
         self._abandon(link)

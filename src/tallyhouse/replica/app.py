@@ -50,6 +50,10 @@ class App:
         """Whether `beat` can do with being called seldom, while its group rests."""
         return True
 
+    def leeway_s(self, link: Link) -> float:
+        """For how long after it was last heard it had no reason to speak. If infinite, it needs no beat."""
+        return 0.0
+
     async def run(self) -> None:
         raise NotImplementedError
 

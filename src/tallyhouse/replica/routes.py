@@ -137,6 +137,12 @@ class Routes:
         lately = monotonic() - REPROBE_S
         return any(route.probing and route.probing.at > lately for route in self._routes.values())
 
+    def leeway_s(self, link: Link) -> float:
+        """That of the session that it carries, if any."""
+        leader, route = self._shard.leader, self._routes.get(name := _name(link))
+        is_own = link.greeting.role == "gateway" and route and route.via is link
+        return leader.sessions[name].leeway_s if leader and is_own else 0.0
+
     def is_gone(self, name: Name) -> bool:
         """Whether its whole node is silent here, and a majority of the replicas cannot raise it either."""
         now, node, probing = monotonic(), name[1], self._routes[name].probing

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable
+from math import inf
 from time import monotonic
 from typing import Any, get_args
 
@@ -26,6 +27,8 @@ from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, lis
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
+FEW_NODES = 6
+CALLED_S = 2.0
 _RAFT = frozenset(get_args(Message))
 
 log = logging.getLogger(__name__)
@@ -47,6 +50,7 @@ class Server(Handler):
         self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
+        self._called_at: dict[Link, float] = {}
         self._listened_s: dict[Link, float] = {}  # in vain, as leader, leaving out its own stalls
         nodes, service = self.mesh.view.groups[group], self.app.service
         self.host = Host(
@@ -95,6 +99,7 @@ class Server(Handler):
     def closed(self, link: Link) -> None:
         self.links.discard(link)
         self._unheard.discard(link)
+        self._called_at.pop(link, None)
         if link.greeting.role == "replica":
             self.host.disconnected(link.greeting.node)
         self.app.closed(link)
@@ -106,6 +111,7 @@ class Server(Handler):
             self.app.notice(link, message)
 
     def answer(self, link: Link, call: Any) -> Awaitable[Any]:
+        self._called_at[link] = link.heard
         if isinstance(call, ToLeader):
             if to_leader := self.mesh.links.get((self.group, self.host.status().leader or "")):
                 return to_leader.call(call.call)
@@ -208,17 +214,26 @@ class Server(Handler):
         self._listened_s = {link: self._listened_s.get(link, 0.0) + listened_s for link in silent}
 
     def _hears(self, link: Link) -> bool:
-        silent_s = monotonic() - link.heard
+        silent_s = monotonic() - link.heard - self.app.leeway_s(link)
         listened_s = max(monotonic() - self._listening_since, self._listened_s.get(link, 0.0))
         return min(silent_s, listened_s) < self._unheard_s
 
     def _is_due(self, link: Link, period_s: float, now: float) -> bool:
         """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
         role = link.greeting.role
-        if role == "front" and self.group != CATALOG and not self._told_resting:
+        if role == "front" and self.group != CATALOG and not self._rests_for(link):
             return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
-        changed = (now - link.heard > self._unheard_s) != (link in self._unheard)
-        return role in ("gateway", "front") and (changed or now - link.sent > IDLE_BEAT_S - period_s / 2)
+        if role not in ("gateway", "front"):
+            return False
+        leeway_s = self.app.leeway_s(link)
+        changed = (now - link.heard - leeway_s > self._unheard_s) != (link in self._unheard)
+        return changed or (leeway_s < inf and now - link.sent > IDLE_BEAT_S - period_s / 2)
+
+    def _rests_for(self, link: Link) -> bool:
+        """In a large cluster, a front that has made no call of late has no reader waiting on this group."""
+        is_large = len(self.mesh.view.nodes) > FEW_NODES and link.greeting.role == "front"
+        is_idle = is_large and not link.has_calls and self._called_at.get(link, -inf) < monotonic() - CALLED_S
+        return self._told_resting or (is_idle and self._told is not None)
 
     def _tell(self, link: Link) -> None:
         role, index = link.greeting.role, link.greeting.index
@@ -226,7 +241,7 @@ class Server(Handler):
             hears = self._hears(link)
             (self._unheard.discard if hears else self._unheard.add)(link)
             link.send(
-                Lead(self._told or 0, self._told is not None and hears, self._told_resting, self.app.jam)
+                Lead(self._told or 0, self._told is not None and hears, self._rests_for(link), self.app.jam)
             )
 
 

@@ -155,6 +155,9 @@ class ShardApp(App):
     def is_calm(self) -> bool:
         return not self._routes.is_probing
 
+    def leeway_s(self, link: Link) -> float:
+        return self._routes.leeway_s(link)
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.archive.run())

@@ -134,6 +134,11 @@ class Link(asyncio.BufferedProtocol):
         self._slicing: asyncio.Handle | None = None
 
     @property
+    def has_calls(self) -> bool:
+        """From the other end, that await their replies."""
+        return bool(self._answering)
+
+    @property
     def backlog(self) -> int:
         return self._transport.get_write_buffer_size()
 
