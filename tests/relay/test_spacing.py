@@ -17,7 +17,7 @@ SPACING_S = 0.1
 def machine(monkeypatch):
     """Its node's budget is for one write in each SPACING_S."""
     monkeypatch.setattr(packets, "NODES_AND_CLIENTS_PER_S", 0)
-    monkeypatch.setattr(packets, "PACKETS_PER_S", packets.EXCHANGE / SPACING_S)
+    monkeypatch.setattr(packets, "PACKETS_PER_S", packets.REPLIED_EXCHANGE / SPACING_S)
     machine = Machine()
     machine.ask(1, 1, deadline=60, wait_s=1)  # which keeps the link busy
     return machine
@@ -44,6 +44,17 @@ def test_a_stream_of_rounds_is_carried_whole_in_the_writes_that_the_budget_allow
     finished = sum(bool(task.row) for _, task in later_tasks(machine))
     assert machine.active.gateway.roster.unanswered.sum() == finished > 500
     assert not machine.relay.links.counters and machine.active.gateway.relays.judge(machine.now) is None
+
+
+def test_each_of_a_gateways_writes_is_answered_before_tcp_would_acknowledge_it_alone(machine):
+    link, waits_s = machine.relay.links.active, []
+    for number in range(2, 30):
+        pulsed = link.pulsed
+        machine.ask(number, 1, deadline=30, wait_s=0)
+        machine.until(lambda pulsed=pulsed: link.pulsed > pulsed)
+        waits_s.append(machine.until(lambda: link.reported >= link.pulsed))
+        machine.run(number % 7 * 3 * STEP_S)
+    assert max(waits_s) < 0.04
 
 
 def test_a_result_after_a_quiet_spell_goes_at_once(machine):

@@ -35,9 +35,6 @@ IDLE_REPORT_S = 0.2  # with idle workers,
 EMPTY_REPORT_S = wire.LONGEST_PROMISE_S  # and with none
 DRIFT = 0.01  # how much faster than a gateway's this clock may run
 LEAD_S = 0.0005, TICK_S / 2  # the least and most by which a look is early, for the relay's own lateness
-# TCP acknowledges a gateway's write within 40 ms, in a packet of its own unless ours is going. So at this
-# spacing or more, the relay answers each at the next tick, and otherwise writes a tick less often.
-REPLY_SPACING_S = 0.075
 UPKEEP_S = 1.0
 STALL_S = 0.1  # woken this late, the relay doubts itself before it doubts a gateway
 DRAIN_S = 2.0  # over which a stopping relay sends its workers to the nodes, to spread their handshakes
@@ -168,7 +165,7 @@ class Relay:
         link.offset = max(clock - now, link.offset - DRIFT * (now - link.pulsed))
         link.pulsed, link.spacing_s = now, min(spacing_s, wire.MOST_SPACING_S)
         if link is self.links.active:
-            if spacing_s >= REPLY_SPACING_S and self.workers.kept_bytes:
+            if spacing_s >= wire.REPLY_SPACING_S and self.workers.kept_bytes:
                 link.owes_reply, link.free_at = True, min(link.free_at, now)
                 link.spacing_s += TICK_S
             self._gather_s = gather_s

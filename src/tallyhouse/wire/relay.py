@@ -64,6 +64,9 @@ BUSY_PULSE_S = 0.06  # between a gateway's writes to a link with work in hand
 IDLE_PULSE_S = 0.5
 LONGEST_PROMISE_S = 1.0
 MOST_SPACING_S = 0.2
+# TCP acknowledges a gateway's write within 40 ms, in a packet of its own unless the relay's is going. So at
+# this spacing or more, a relay answers each at the next tick, and otherwise writes a tick less often.
+REPLY_SPACING_S = 0.075
 BURST_WRITES = 3
 BUSY_GATHER_S = 0.02  # when results may gather for this long, outcomes too may wait for other frames
 

@@ -7,11 +7,12 @@ Only that traffic can be slowed. It gets what the rest leaves of the budget, in 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tallyhouse.wire.relay import MOST_SPACING_S
+from tallyhouse.wire.relay import MOST_SPACING_S, REPLY_SPACING_S
 
 PACKETS_PER_S = 15_000  # that a node receives, with small values: a third of what filled the networks tested
 NODES_AND_CLIENTS_PER_S = 2000
-EXCHANGE = 2  # a relay's write, and its acknowledgement of the gateway's
+EXCHANGE = 2  # a relay's write, and its acknowledgement of the gateway's,
+REPLIED_EXCHANGE = 1.2  # which as a rule share a packet from REPLY_SPACING_S up
 IDLE_RELAY_PER_S = 7.5
 STANDBY_PER_S = 3.5
 DIRECT_WORKER_PER_S = 7
@@ -45,6 +46,8 @@ class Budget:
             + senders.standbys * STANDBY_PER_S
             + senders.direct_workers * DIRECT_WORKER_PER_S
         )
-        wanted = senders.busy_relays * EXCHANGE
-        self.spacing_s = min(wanted / max(left, LEAST_SHARE * whole), MOST_SPACING_S)
+        each_s = senders.busy_relays / max(left, LEAST_SHARE * whole)  # between one relay's packets
+        replied_s = max(REPLY_SPACING_S, REPLIED_EXCHANGE * each_s)
+        self.spacing_s = min(EXCHANGE * each_s, replied_s, MOST_SPACING_S)
+        wanted = senders.busy_relays * (EXCHANGE if self.spacing_s < REPLY_SPACING_S else REPLIED_EXCHANGE)
         self.is_exceeded = bool(wanted) and wanted > left * self.spacing_s * 1.001
