@@ -97,7 +97,7 @@ build/newest/.built: $(SOURCE)
 # The interpreter keeps memory until it exits, so leaks are not looked for.
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
 NATIVE_TESTS := tests/storage/test_store.py tests/aggregates tests/rounds tests/gateway tests/seats tests/wire tests/relay/test_cores.py \
-	tests/relay/test_kept.py tests/relay/test_spacing.py \
+	tests/relay/test_kept.py tests/relay/test_spacing.py tests/relay/test_trays.py \
 	tests/drill/test_desk.py tests/drill/test_steady.py tests/fuzz/test_parsers.py
 sanitize: .venv/.dev build/sanitize/.built
 	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \

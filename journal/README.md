@@ -96,7 +96,8 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
 | [Mending relays](mending-relays.md) | A parent holds the socket and forks another, and a relay keeps its workers through an outage. | Yes |
 | [A budget of packets](packet-budget.md) | Nodes space their relays' writes. It holds when calm, and the relays need a third less CPU. | Yes |
-| [Every shard and every gateway](bystanders.md) | Gateways with no stake report rarely, which cuts messages at 48 nodes to under a quarter. All groups share one port. | Yes, though the cost is not yet flat |
+| [Every shard and every gateway](bystanders.md) | Leaders poll gateways with no stake from a budget, and backlogs divide the rest into cells. All groups share one port. | Yes |
+| [Trays](trays.md) | Workers write to their relay through shared memory, since reading sockets was its largest cost. | Yes |
 | [A queue on disk](queue-on-disk.md) | Inputs wait in blocks of history, with 16 bytes of each in memory. | Yes |
 | [Large values at speed](large-values-at-speed.md) | Large records leave SQLite, and large results leave the log. Seals are not stored in blocks. | Yes |
 | [Quiet rounds](quiet-rounds.md) | A small round has no seat table until it needs one, and no step goes through the open rounds. | Yes |

@@ -68,3 +68,33 @@ The limit is the ticket's 10 bits, or 1,023 shards. One node with 100 shards sea
 | TLS names the group | The porter would have to parse a handshake, and a cluster without TLS would need a second way. |
 
 The port is still `PORT+10`, so existing firewall rules hold. Sockets are passed over abstract Unix sockets, which need no disk, and each end checks that the other is the same user.
+
+## Polls and cells
+
+Messages still grew 2.3 times from 3 nodes to 24, and nine times by 14 while inputs waited for slots. The aim was a quarter. A beat of a second had been
+[rejected](packet-budget.md#shards-and-gateways), since every wide round has a dead worker and would recall everyone. But such a round need not wait for the horizon:
+three unknown seats of 2,000 raise its quorum by three results, which come within a tick.
+
+| Cost | Now |
+| --- | --- |
+| A bystander's beat | The leader polls 40 bystanders a second in all, and each at least every 0.8 s. So this is flat up to 32 gateways, and then 2.5 messages a second for each pair. |
+| A seat in doubt recalled everyone for 0.3 s | It asks for one poll, and a wide round with few such seats asks for none. |
+| Inputs that wait for slots recalled everyone | Shards with backlogs for the same workers divide the gateways into cells, by weight. |
+| The leader's loops over sessions | Those that owe no report are summed once a poll. |
+| Beats on the links themselves | None to a bystander between polls. With over six nodes, a front with no calls gets 5 a second and not 25. |
+
+**Cells of nodes were not built.** They would tie jobs and workers to three or five nodes, so that a rare tag or an idle cell would need a way across. These cells are only
+a shard's choice of where to deal, and any shard may still use any worker.
+
+### What failed first
+
+- **Slower polls made it worse: 842 messages at 24 nodes.** A shard passes rounds on while its own node is busier than the rest. As the load rose, each compared its own
+  fresh figure with the others' old ones, and all passed to the same least busy node. Its own node must now have been busier at the last poll too, and each shard goes round from its own.
+- **Cells of one gateway still kept three busy.** A few late results waited at gateways that had left the cell, and were sent again every 2 s, which gave them a stake.
+  Such a gateway now stays a bystander, and is told at once only of those jobs' rounds.
+
+### What still grows
+
+- Each gateway and front beats once a second to each follower, and a front with readers hears each of their shards 25 times a second. The tool counts neither.
+- Backlogs for different handlers or tags that share workers are not divided, and nor are panels. Each then watches every gateway, as before.
+- In a wave of deaths, or while a node is missing, polls come every 36 or 200 ms.

@@ -19,6 +19,7 @@ from tallyhouse.rounds.leading.closing import verdict_rules
 from tallyhouse.rounds.replicated import run_rules
 from tallyhouse.wire import frames, mesh, relay, spans, worker
 from tallyhouse.wire.census import QUIET
+from tallyhouse.wire.transport import tray
 from tests.test_layers import SOURCE
 
 
@@ -78,6 +79,14 @@ FACTS = {
     ],
     "gateway/seating/_holds.c": [f"8 * HOLD_COLUMNS == {assignment.HOLD_BYTES}"],
     "relay/_tasks.c": laid_out("Worker", workers.WORKER),
+    "wire/tray.h": [
+        *equal(tray, "PAGE_BYTES RING_BYTES"),
+        f"sizeof(Tray) == PAGE_BYTES && offsetof(Tray, ring) == {tray.PAGE_BYTES - tray.RING_BYTES}",
+        *(
+            f"offsetof(Tray, {name}) == {4 * getattr(tray, name.upper())}"
+            for name in ("put", "sent", "taken", "read", "is_watched")
+        ),
+    ],
     "wire/spans.h": laid_out("Span", packed(spans.SPAN), "connection start stop"),
     "model/outcome.h": [
         f"{name} == {int(getattr(outcome, name, 0) or outcome.Code[name])}" for name in CODES

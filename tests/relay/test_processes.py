@@ -23,6 +23,7 @@ from tallyhouse.node.ports import free_block
 from tallyhouse.relay.links import Link
 from tallyhouse.relay.server import RelayServer, listen_for_workers
 from tallyhouse.wire.frames import HEADER, Splitter, frame
+from tallyhouse.wire.transport.tray import Tray
 from tallyhouse.wire.worker import HELLO, NUMBERS, REJECT, Hello
 from tallyhouse.worker.dialer import Dial
 from tests.relay.rig import RelayProcess
@@ -98,6 +99,27 @@ def round_through(fault, client, fleet):
     assert [outcome.round for outcome in fleet.outcomes] == [1] * WORKERS
     assert len(fleet.started) == WORKERS
     return job
+
+
+def test_results_go_by_the_workers_trays_and_survive_the_relay(client, relay, fleet, monkeypatch):
+    kinds, put = [], Tray.put
+
+    def noting(tray, data):
+        is_put = put(tray, data)
+        kinds.extend(kind for kind, _, _ in Splitter(len(data)).feed(data) if is_put)
+        return is_put
+
+    def restart():
+        eventually(lambda: len(kinds) > WORKERS)
+        relay.kill()
+        relay.start()
+        eventually(lambda: relay.metric("live_workers") == WORKERS, 30)
+        kinds.clear()
+        eventually(lambda: len(kinds) > 4 * WORKERS)
+
+    monkeypatch.setattr(Tray, "put", noting)
+    round_through(restart, client, fleet)
+    assert NUMBERS in kinds
 
 
 def test_numbers_and_the_largest_values_pass_through(client, relay, fleet):

@@ -67,6 +67,7 @@ class Steady:
         until_resend: int,
         factor: float,
         muted_until: float,
+        tray: memoryview | None,
         /,
     ) -> bool:
         """Empties the desk, unless it returns False because some task is not plain."""

@@ -6,6 +6,7 @@
  */
 
 #include "../model/outcome.h"
+#include "../wire/tray.h"
 #include <sys/socket.h>
 
 #define HURRY 21
@@ -22,7 +23,7 @@ typedef struct {
 } Plain;
 
 typedef struct {
-    PyObject *worker;
+    PyObject *worker, *tray; /* the second is a view of its page, or None */
     Desk *desk;
     Plain *tasks; /* those that are sent, then those that have finished, then the running: first to finish first */
     int sent, finished, count, room;
@@ -240,8 +241,13 @@ static PyObject *wake_one(Steady *steady, int fd, double now) {
     member->wake_at = Py_MIN(moment + steady->beat_s, member->give_up_at);
     arm(steady, fd, now);
     if (!going && moment < member->muted_until) return Py_None;
-    ssize_t sent = send(fd, data, end - data, MSG_NOSIGNAL);
-    sent = Py_MAX(sent, 0);
+    Tray *tray = member->tray == Py_None ? NULL : PyMemoryView_GET_BUFFER(member->tray)->buf;
+    ssize_t sent = end - data;
+    if (!tray || !put_in_tray(tray, data, sent)) {
+        sent = send(fd, data, sent, MSG_NOSIGNAL);
+        sent = Py_MAX(sent, 0);
+        if (tray) tray->sent += sent;
+    }
     if (sent < end - data) return send_away(member, "", 0, data + sent, end - data - sent, now);
     steady->frames_sent++;
     return Py_None;
@@ -267,6 +273,7 @@ static void clear_member(Member *member) {
     for (int at = 0; at < member->count; at++) Py_DECREF(member->tasks[at].offer);
     PyMem_Free(member->tasks);
     Py_XDECREF(member->worker);
+    Py_XDECREF(member->tray);
     Py_XDECREF(member->desk);
     *member = (Member){0};
 }
@@ -275,11 +282,12 @@ static PyObject *steady_enter(Steady *steady, PyObject *args) {
     int fd;
     PyObject *sent;
     Member new = {0};
-    if (!PyArg_ParseTuple(args, "iOO!O!(LLLLddd)Ldd", &fd, &new.worker, &DeskType, &new.desk, &PyList_Type, &sent, &new.done,
+    if (!PyArg_ParseTuple(args, "iOO!O!(LLLLddd)LddO", &fd, &new.worker, &DeskType, &new.desk, &PyList_Type, &sent, &new.done,
                           &new.told, &new.received, &new.crowded, &new.wake_at, &new.give_up_at, &new.hurried,
-                          &new.until_resend, &new.factor, &new.muted_until))
+                          &new.until_resend, &new.factor, &new.muted_until, &new.tray))
         return NULL;
     REQUIRE(fd >= 0 && (fd >= steady->size || !steady->members[fd].worker));
+    REQUIRE(new.tray == Py_None || (PyMemoryView_Check(new.tray) && PyMemoryView_GET_BUFFER(new.tray)->len == sizeof(Tray)));
     Desk *desk = new.desk;
     if (PyList_GET_SIZE(sent) + desk->count > MOST_TASKS) Py_RETURN_FALSE;
     for (Py_ssize_t at = 0; at < PyList_GET_SIZE(sent); at++) {
@@ -304,7 +312,7 @@ static PyObject *steady_enter(Steady *steady, PyObject *args) {
     if (fd >= steady->size && !(PyMem_Resize(steady->members, Member, fd + 1) && PyMem_Resize(steady->armed, double, fd + 1)))
         Py_FatalError("out of memory");
     for (; steady->size <= fd; steady->size++) steady->members[steady->size] = (Member){0}, steady->armed[steady->size] = INFINITY;
-    Py_INCREF(new.worker), Py_INCREF(desk);
+    Py_INCREF(new.worker), Py_INCREF(new.tray), Py_INCREF(desk);
     steady->members[fd] = new;
     arm(steady, fd, 0);
     Py_RETURN_TRUE;

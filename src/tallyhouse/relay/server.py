@@ -17,9 +17,11 @@ from tallyhouse import limits
 from tallyhouse.config.addresses import relay_endpoint, relay_uses_tls
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.relay._trays import Trays
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
+from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 from tallyhouse.worker.dialer import Moved
 from tallyhouse.worker.session import connect
@@ -27,6 +29,7 @@ from tallyhouse.worker.session import connect
 UNSENT_BYTES = 8 * limits.MIB  # on the active link, past which workers are not read
 BACKLOG_S = 0.001  # between tries at what a worker's socket would not take
 KNOCK_S = 0.005  # between steps for workers that are connecting
+TRAYS_S = 1.0  # for which workers go on using their sockets, once the relay has wanted waking by them
 TIMER_S = 0.001  # the event loop's resolution
 COMPLAINT_GAP_S = 10.0
 
@@ -79,12 +82,15 @@ class RelayServer:
         self._listener = listener
         workers = self.core.workers
         self._sockets = Sockets(
-            self._listener, tls or (lambda: None), workers.numbers, workers.connect, self._workers_closed
+            self._listener, tls or (lambda: None), workers.numbers, self._worker_opened, self._workers_closed
         )
+        self._trays = Trays(workers.numbers.limit)
+        self._unread: set[int] = set()  # connections whose first bytes may yet bring a tray
+        self._watches_trays, self._listened_at = False, -inf
         self._link_sockets: dict[Link, LinkSocket] = {}
         self._timer: asyncio.TimerHandle | asyncio.Handle | None = None
         self._timer_at = inf
-        self._watching = self._closed = False
+        self._watching = self._closed = self._has_trays = self._owes_look = False
         self._node: str | None = None
         self._complained_at = -inf
 
@@ -107,6 +113,7 @@ class RelayServer:
         self._closed = True
         self._stop_listening()
         self._sockets.close_all()
+        self._trays = Trays(self.core.workers.numbers.limit)
         for link_socket in self._link_sockets.values():
             link_socket.close()
 
@@ -118,8 +125,13 @@ class RelayServer:
         if active and active.transport and active.transport.get_write_buffer_size() > UNSENT_BYTES:
             core.step(None, now)
         else:
-            core.step(self._sockets.poll(now), now, self._sockets.backlogged)
-        self._watching = False
+            if self._unread:
+                self._find_trays()
+            reads = self._sockets.poll(now)
+            if self._unread:
+                self._unread.difference_update(number for number, _ in reads)
+            core.step(Spans(*self._trays.merge(reads.table, reads.data)), now, self._sockets.backlogged)
+        self._watching = self._owes_look = False
         self.follow()
 
     async def open_link(self, link: Link, protocol: asyncio.Protocol) -> asyncio.Transport:
@@ -151,11 +163,13 @@ class RelayServer:
             for spans in writes:
                 sockets.write(spans)
         while workers.drops:
-            sockets.close(workers.drops.pop())
+            self._forget_tray(number := workers.drops.pop())
+            sockets.close(number)
         if self.core.listening and not self._watching:
             self._watching = True
             sockets.watch(self._heard)
-        self._wake_by(min(self.core.wake_at, monotonic() + BACKLOG_S) if sockets.busy else self.core.wake_at)
+        looks_soon = self._mind_trays() or sockets.busy
+        self._wake_by(min(self.core.wake_at, monotonic() + BACKLOG_S) if looks_soon else self.core.wake_at)
 
     def serve_links(self) -> None:
         links = self.core.links
@@ -217,9 +231,37 @@ class RelayServer:
             self._loop.remove_reader(self._listener)
             self._sockets.stop_listening()
 
+    def _find_trays(self) -> None:
+        for number in list(self._unread):
+            if (descriptors := self._sockets.peek_descriptors(number)) is not None:
+                self._unread.remove(number)
+                for descriptor in descriptors:
+                    self._has_trays |= self._trays.attach(number, descriptor)
+                    os.close(descriptor)
+
+    def _mind_trays(self) -> bool:
+        """Returns whether one more look is needed, for what was put there just as the watch ended."""
+        if self.core.listening:
+            self._listened_at = monotonic()
+            if self._watches_trays:
+                self._trays.watch(False)
+                self._watches_trays, self._owes_look = False, self._has_trays
+        elif not self._watches_trays and monotonic() > self._listened_at + TRAYS_S:
+            self._trays.watch(True)
+            self._watches_trays = True
+        return self._owes_look
+
+    def _forget_tray(self, number: int) -> bytes:
+        self._unread.discard(number)
+        return self._trays.detach(number)
+
+    def _worker_opened(self, number: int, now: float) -> None:
+        self._unread.add(number)
+        self.core.workers.connect(number, now)
+
     def _workers_closed(self, numbers: list[int]) -> None:
         for number in numbers:
-            self.core.workers.closed(number, monotonic())
+            self.core.workers.closed(number, monotonic(), self._forget_tray(number))
 
 
 def listen_for_workers(where: str, has_tls: bool = False, take_over: bool = False) -> socket.socket:

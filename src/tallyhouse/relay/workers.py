@@ -110,8 +110,10 @@ class Workers:
         self._streams.open(number)
         self._detector.heard[number] = self.stirred_at = now
 
-    def closed(self, number: int, now: float) -> None:
+    def closed(self, number: int, now: float, last_words: bytes = b"") -> None:
         """A closed socket is a dead process, unless the relay stalled and the worker gave up on it."""
+        if last_words:
+            self._take(Spans.of([(number, last_words)]), self._between_frames, now)
         if number not in self._streams:
             return
         stalled = now < self._doubted_until or now - self._looked > STALL_S

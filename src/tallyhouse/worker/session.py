@@ -21,6 +21,7 @@ from tallyhouse.timers import BEAT_S, MOST_RESENDS
 from tallyhouse.wire.transport.names import resolve
 from tallyhouse.wire.transport.proxy import Proxy, proxy_for
 from tallyhouse.wire.transport.tcp import info_of, tcp_info
+from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
@@ -51,6 +52,7 @@ class Opened(NamedTuple):
     connection: Connection
     transport: asyncio.Transport
     give_up_at: float  # on its Welcome
+    sock: socket.socket
 
 
 class Session:
@@ -76,6 +78,7 @@ class Session:
         self._core = WorkerCore(hello, self._welcomed)
         self._slots = Slots(self._loop, self._core, runners, host, self._follow, self._complain)
         self._transport: asyncio.Transport | None = None
+        self._tray: Tray | None = None
         self._connection = Connection(self._receive)
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
@@ -138,7 +141,7 @@ class Session:
                 "worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered
             )
         if self._transport is not None and not self._transport.is_closing():
-            self._transport.write(self._core.flush(monotonic()))
+            self._write(self._transport, self._core.flush(monotonic()))
             self._transport.close()
             self._transport = None
             with suppress(TimeoutError):
@@ -232,7 +235,7 @@ class Session:
         """Use one connection for as long as it lasts, and say why it ended."""
         try:
             gap_s = dial.race_gap_s if self._dialer.has_echoes or self._tls_for(dial) else None
-            self._connection, transport, give_up_at = await race(
+            self._connection, transport, give_up_at, sock = await race(
                 lambda: self._open(dial, self._receive), gap_s, lambda spare: spare.transport.abort()
             )
         except ssl.SSLCertVerificationError as error:
@@ -246,11 +249,12 @@ class Session:
         try:
             if not self._connection.closed.is_set():
                 self._transport = transport
-                transport.write(self._core.connect(give_up_at, monotonic()))
+                self._tray, unsent = offer_tray(sock, self._core.connect(give_up_at, monotonic()))
+                self._write(transport, unsent)
                 self._follow()
             await self._connection.closed.wait()
         finally:
-            self._transport = None
+            self._transport = self._tray = None
             transport.abort()
         return self._core.disconnect()
 
@@ -268,7 +272,7 @@ class Session:
                 )
         except TimeoutError:
             raise NoWelcome from None
-        return Opened(connection, transport, give_up_at)
+        return Opened(connection, transport, give_up_at, sock)
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
         if self._relay and dial.node == RELAY:
@@ -321,10 +325,17 @@ class Session:
         self._timer, self._timer_at = None, inf
         if self._transport is not None and not self._transport.is_closing():
             now = monotonic()
-            self._transport.write(self._core.flush(now))
+            self._write(self._transport, self._core.flush(now))
             if now >= self._checked_at + BEAT_S / 2:
                 self._check_delivery(self._transport, now)
             self._follow()
+
+    def _write(self, transport: asyncio.Transport, data: bytes) -> None:
+        """One that is leaving gives up its tray, so that the relay hears why before the socket closes."""
+        if self._core.draining or self._core.hangup:
+            self._tray = None
+        if not (self._tray and self._tray.put(data)):
+            transport.write(data)
 
     def _check_delivery(self, transport: asyncio.Transport, now: float) -> None:
         """On a lossy path the node's frames may still come, while TCP waits ever longer to resend ours."""

@@ -42,6 +42,7 @@ AS_IF_LARGE = (
     (bystanders, "POLLED_PER_S", 1),
     (cells, "LEAST_WORKERS", 1),
     (cells, "LEAST_NODES", 1),
+    (replica_server, "FEW_NODES", 0),
     (gateways, "STAKE_S", 0.1),
     (gateways, "SMALL_CLUSTER", 2),
     (homes, "LEAST_WORKERS", 8),
@@ -196,6 +197,9 @@ class Sockets:
         if socket := self._open.pop(slot, None):
             socket.end.close()
             self._numbers.give_back(slot)
+
+    def peek_descriptors(self, slot):
+        return []
 
     def stop_listening(self):
         self._process.network.stop_listening(self._process)

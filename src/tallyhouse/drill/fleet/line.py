@@ -6,6 +6,8 @@ import socket
 import ssl
 import struct
 
+from tallyhouse.wire.transport.tray import Tray
+
 READ_BYTES = 1 << 16
 _IP_BIND_ADDRESS_NO_PORT = 24
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
@@ -21,7 +23,7 @@ def _resolve(host: str, port: int) -> tuple[socket.AddressFamily, tuple[str, int
 class Line:
     """Any method may raise OSError, after which the line must be closed."""
 
-    __slots__ = ("connected", "fd", "ready", "socket", "unsent")
+    __slots__ = ("connected", "fd", "ready", "socket", "tray", "unsent")
 
     def __init__(self, host: str, port: int, worker: int) -> None:
         """With port 0, `host` is the path of a Unix socket."""
@@ -30,6 +32,7 @@ class Line:
         self.fd = self.socket.fileno()
         self.connected = self.ready = False
         self.unsent = b""
+        self.tray: Tray | None = None
         if port:
             self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if port and address[0].startswith("127."):
@@ -67,12 +70,19 @@ class Line:
 
     def write(self, data: bytes) -> None:
         """Send what the socket will take, and keep the rest in `unsent`."""
+        if self.tray and self.tray.put(data):
+            return
         if self.unsent:
             data = self.unsent + data
         try:
             self.unsent = data[self.socket.send(data) :]
         except _WOULD_BLOCK:
             self.unsent = data
+
+    def hold_up(self, data: bytes) -> None:
+        if self.tray:
+            self.tray.bypass(data)
+        self.unsent += data
 
     def close(self, reset: bool = False) -> None:
         with contextlib.suppress(OSError):

@@ -9,6 +9,7 @@ from tallyhouse.drill import records
 from tallyhouse.drill.fleet.line import Line
 from tallyhouse.drill.fleet.site import Site
 from tallyhouse.drill.fleet.steady import LendingCore
+from tallyhouse.wire.transport.tray import offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, NoWelcome
 
@@ -55,8 +56,10 @@ class Link:
         line = self.line
         assert line
         if self.cut:
-            line.unsent += data
+            line.hold_up(data)
             return
+        if self.core.draining or self.core.hangup:
+            line.tray = None
         try:
             line.write(data)
         except OSError:
@@ -163,7 +166,8 @@ class Link:
             return
         self.watch()
         if line.ready:
-            self.write(self.core.connect(self._give_up_at, now), now)
+            line.tray, unsent = offer_tray(line.socket, self.core.connect(self._give_up_at, now))
+            self.write(unsent, now)
             self.arm(now)
 
     def hang_up(self, now: float, reset: bool = False) -> None:

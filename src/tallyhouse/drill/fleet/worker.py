@@ -117,7 +117,7 @@ class Worker(Link):
         if self.cut_alone or self.cut_with_machine or self._resends_planned or self.dialer.probe_at < inf:
             return False
         sent = [task for task in core.tasks.values() if task.row]
-        own = self._until_resend, self._factor, self._muted_until
+        own = self._until_resend, self._factor, self._muted_until, line.tray.page if line.tray else None
         if self.loop.steady.enter(line.fd, self, self._desk, sent, core.counts, *own):
             self._is_lent, core.tasks = True, {}
         return self._is_lent

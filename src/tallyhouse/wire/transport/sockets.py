@@ -199,6 +199,16 @@ class Sockets:
                 self._encryption.remove(connection)
             self._discard(connection, sock)
 
+    def peek_descriptors(self, connection: int) -> list[int] | None:
+        """Any that came with its first unread byte, for the caller to close. None if it has no such byte."""
+        try:
+            _, extras, _, _ = self._open[connection].recvmsg(1, socket.CMSG_LEN(4), socket.MSG_PEEK)
+        except BlockingIOError:
+            return None
+        except OSError:
+            return []
+        return [each for _, kind, data in extras if kind == socket.SCM_RIGHTS for each in array("i", data)]
+
     def stop_listening(self) -> None:
         self._listener.close()
 
