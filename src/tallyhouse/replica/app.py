@@ -38,6 +38,8 @@ class App:
     def __init__(self, replica: Replica) -> None:
         self.replica = replica
         self.jam = ""  # why no entry can be committed now, if disks are the cause
+        # For how long after it was last heard a link had no reason to speak. If infinite, it needs no beat.
+        self.leeway_s: Callable[[Link], float] = lambda link: 0.0
         self._logging: set[asyncio.Future[Any]] = set()
 
     @property
@@ -49,10 +51,6 @@ class App:
     def is_calm(self) -> bool:
         """Whether `beat` can do with being called seldom, while its group rests."""
         return True
-
-    def leeway_s(self, link: Link) -> float:
-        """For how long after it was last heard it had no reason to speak. If infinite, it needs no beat."""
-        return 0.0
 
     async def run(self) -> None:
         raise NotImplementedError

@@ -141,6 +141,7 @@ class ShardApp(App):
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
+        self.leeway_s = self._routes.leeway_s
         self._demand: Demand | None = None
         self._crowding = Crowding()
         self._starvation, self._strain = Starvation(), Strain()
@@ -154,9 +155,6 @@ class ShardApp(App):
     @property
     def is_calm(self) -> bool:
         return not self._routes.is_probing
-
-    def leeway_s(self, link: Link) -> float:
-        return self._routes.leeway_s(link)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
