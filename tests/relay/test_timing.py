@@ -11,7 +11,7 @@ from tallyhouse.wire import relay as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.mesh import TICK_S
 from tallyhouse.wire.spans import Spans
-from tests.relay.bench import LINK_HELLO
+from tests.relay.bench import LINK_HELLO, STEP_S, Machine
 
 
 @pytest.mark.parametrize("trip_s", [0.0002, 0.01])
@@ -31,3 +31,38 @@ def test_a_relay_is_asked_to_lead_each_tick_by_its_round_trip_and_no_more(trip_s
         [(_, written)] = gateway.relays.flush(Rhythm(now + TICK_S, TICK_S), now)
         lead_s = now + TICK_S - wire.PULSE_BODY.unpack(written[-wire.PULSE_BODY.size :])[1]
     assert trip_s - 0.004 < lead_s < trip_s + 0.001
+
+
+@pytest.mark.parametrize("size", [1, 40, 300, 70_000])
+def test_a_task_that_waited_for_its_relay_still_starts_on_time(size):
+    machine = Machine()
+    machine.frozen.add("relay")
+    starts = machine.now + 0.025
+    machine.ask(1, 1, input=encode(bytes(size)), start=0.025, wait_s=0.02)
+    machine.frozen.clear()
+    machine.run(0.02)
+    [task] = (task for core in machine.workers.values() for task in core.tasks.values())
+    assert starts <= task.starts < starts + 2 * STEP_S + 0.002
+
+
+@pytest.mark.parametrize(("protocol", "least_s", "most_s"), [(3, 0.08, 0.1), (2, 0.13, 0.16)])
+def test_a_relay_leaves_a_silent_node_sooner_once_that_is_voted_out(protocol, least_s, most_s):
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.5)
+    old, new = machine.active, machine.standby
+    for hello in new.gateway.relays.hellos.values():
+        hello.protocol = protocol
+    machine.until(lambda: machine.relay.links.active.heard == machine.now)
+    old.stalled, machine.relay.links.active.node = True, "old"
+    new.gateway.standbys.note_deposed("old")
+    assert least_s <= machine.until(lambda: machine.active is new) <= most_s
+
+
+def test_a_relay_stays_with_a_node_that_was_voted_out_and_is_still_heard():
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.5)
+    old, machine.relay.links.active.node = machine.active, "old"
+    for _ in range(20):
+        machine.standby.gateway.standbys.note_deposed("old")
+        machine.run(0.085)
+    assert machine.active is old and not machine.relay.links.counters

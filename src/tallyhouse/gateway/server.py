@@ -45,6 +45,7 @@ class Server:
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
         connections, self.mesh.stalls = self.core.connections, self.core.stalls
+        self.mesh.on_succession = lambda _, former: self.core.standbys.note_deposed(former.greeting.to)
         listener = listen_tcp(config.listen(WORKER_PORT), shared=True)
         self.sockets = Sockets(
             listener, config.server_tls, self.core.numbers, connections.connect, connections.close_all

@@ -177,10 +177,10 @@ static PyObject *take_answers(Tasks *tasks, PyObject *args) {
 
 static PyObject *take_offers(Tasks *tasks, PyObject *args) {
     BORROWED(payload);
-    Py_ssize_t offer_count;
+    Py_ssize_t offer_count, age_ms;
     double now;
-    if (!PyArg_ParseTuple(args, "y*nd", &payload, &offer_count, &now)) return NULL;
-    REQUIRE(offer_count <= LINK_OFFERS);
+    if (!PyArg_ParseTuple(args, "w*nnd", &payload, &offer_count, &age_ms, &now)) return NULL;
+    REQUIRE(offer_count <= LINK_OFFERS && age_ms >= 0);
     BUFFER(table); BUFFER(data);
     Encoded offers[LINK_OFFERS];
     uint64_t deadlines_ms[LINK_OFFERS];
@@ -190,6 +190,7 @@ static PyObject *take_offers(Tasks *tasks, PyObject *args) {
         OfferHead head = *(OfferHead *)next;
         next += sizeof head;
         REQUIRE(end - next >= head.size);
+        age_offer((uint8_t *)next, head.size, age_ms);
         offers[at] = (Encoded){next, head.size};
         deadlines_ms[at] = (uint64_t)(now * 1000) + head.due_ms;
         share_offer(&data, &offers[at]);

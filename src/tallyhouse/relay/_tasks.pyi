@@ -42,8 +42,11 @@ class Tasks:
         CANCELLED forgets a task that has no result, and any other outcome forgets one that has.
         """
 
-    def take_offers(self, payload: bytes, count: int, now: float, /) -> tuple[bytes, bytes]:
-        """Keeps welcomed workers' tasks as HELD, and returns each one's outcomes and tasks."""
+    def take_offers(self, payload: bytearray, count: int, age_ms: int, now: float, /) -> tuple[bytes, bytes]:
+        """Keeps welcomed workers' tasks as HELD, and returns each one's outcomes and tasks.
+
+        Their starts are brought forward by the age, in the payload itself.
+        """
 
     def collect(self, top: int, prompt: bool, due_before: float, now: float, /) -> tuple[bytes, bytes]:
         """Outcomes, or else a beat, for each worker that was last written to before `due_before`.

@@ -14,6 +14,7 @@ What a gateway sends is passed on at once, since tasks' starts count from their 
 import math
 import struct
 from collections.abc import Mapping, Sequence
+from itertools import islice
 from random import Random
 
 from msgspec.msgpack import Decoder
@@ -72,14 +73,14 @@ class Relay:
         workers, is_active = self.workers, link is self.links.active
         self.links.hear(link, now)
         try:
-            for kind, count, payload in link.splitter.feed(data):
+            for place, (kind, count, payload) in enumerate(frames := link.splitter.feed(data)):
                 if kind == wire.PULSE:
                     self._take_pulse(link, count / 1000, payload, now)
                 elif kind == wire.ANSWERS and is_active:
                     workers.take_answers(payload)
                 elif kind == wire.OFFERS and is_active:
                     self._tasked = now
-                    workers.take_offers(payload, count, now)
+                    workers.take_offers(payload, count, _age_ms(link, frames, place, now), now)
                 else:
                     self._links_at = now
                     self._obey(link, kind, count, payload, now)
@@ -148,6 +149,8 @@ class Relay:
             raise errors.by_name(reject.error)(reject.message)
         elif kind == MOVE and link is self.links.standby:
             self.links.move_standby(decode(_names, payload), now)
+        elif kind == wire.DEPOSED:
+            self.links.note_deposed(decode(_names, payload), link, now)
         elif link is not self.links.active:
             return
         elif kind == wire.TELL:
@@ -243,3 +246,13 @@ class Relay:
         """The moment nearest to `about` at which a look is just in time for a tick."""
         phase = self._tick - LEAD_S[0] - self._lateness_s
         return phase + round((about - phase) / self._gather_s) * self._gather_s
+
+
+def _age_ms(link: Link, frames: list[tuple[int, int, bytes]], place: int, now: float) -> int:
+    """How much longer than the quickest that frame took to come, going by the PULSE that ends its write."""
+    for kind, _, payload in islice(frames, place, None):
+        if kind == wire.PULSE:
+            offset = link.offset - DRIFT * (now - link.pulsed)
+            age_s = now + offset - wire.PULSE_BODY.unpack(payload)[0]
+            return int(min(age_s, 1.0) * 1000) if age_s > 0 else 0
+    return 0

@@ -3,7 +3,8 @@
 A gateway promises when its next frame will come. When the active one is overdue, the relay pings the standby,
 and switches only if that answers while the other is still silent. A relay that has stalled, or whose
 machine is cut off, hears neither, and so stays where it is. A switch costs the new gateway a greeting for
-each worker, so switches that come close together make the relay more patient.
+each worker, so switches that come close together make the relay more patient. If the standby says that the
+other's node has been voted out, it is less patient.
 
 A relay with no link does not wait out a node that is slow to welcome it. It dials the next one meanwhile.
 """
@@ -27,6 +28,7 @@ from tallyhouse.worker.dialer import Dial, Dialer, Moved, NoWelcome
 
 LEAST_PATIENCE_S = 0.08  # past the promised time, before a switch
 MOST_PATIENCE_S = 0.64  # which still moves the workers before they leave the live count
+DEPOSED_S = 0.05  # less, for a node that has been voted out
 CALM_S = 3.0  # without a switch, after which patience is back at its least
 PING_S = 0.05  # before a switch is due, and between pings
 ANSWER_S = 0.1  # for which a standby's frame shows that the network works
@@ -42,6 +44,7 @@ class Link:
     hedge_at: float = math.inf
     node: str | None = None  # from its welcome
     heard: float = -math.inf
+    deposed_at: float = -math.inf  # when the standby last said that its node was
     within: float = IDLE_PULSE_S  # of that, the gateway has promised another frame
     offset: float = -math.inf  # the gateway's clock less ours, and less the time that its frames take
     pulsed: float = 0.0  # when that was last worked out
@@ -146,6 +149,11 @@ class Links:
         if self.standby and self.active and not self._moving and self.active.dial.node not in nodes:
             self.fail(self.standby, Moved(nodes), now)
 
+    def note_deposed(self, nodes: list[str], teller: Link, now: float) -> None:
+        """A majority has missed these nodes, and a standby that says so has answered as well as to a ping."""
+        if self.active and self.active.node in nodes and teller is self.standby:
+            self.active.deposed_at = self._pinged = now
+
     def fail(self, link: Link, why: TallyhouseError, now: float) -> None:
         if link is self.active:
             self.active = None
@@ -194,7 +202,8 @@ class Links:
 
     def _switch_at(self, active: Link, standby: Link) -> float:
         """A standby that promises less than usual is lagging too, and is no better a home."""
-        return active.heard + active.within + self._patience_s + max(0.0, standby.within - IDLE_PULSE_S)
+        at = active.heard + active.within + self._patience_s + max(0.0, standby.within - IDLE_PULSE_S)
+        return min(at, max(at - DEPOSED_S, active.deposed_at)) if active.deposed_at > active.heard else at
 
     def _watch(self, active: Link, standby: Link, now: float) -> None:
         if now - self._switched > CALM_S:

@@ -170,10 +170,10 @@ class Workers:
         self._backlogged = backlogged
         return changed, states
 
-    def take_offers(self, payload: bytes, count: int, now: float) -> None:
+    def take_offers(self, payload: bytes, count: int, age_ms: int, now: float) -> None:
         if self.told:
             self.pass_on()
-        self.writes.append(Spans(*self._tasks.take_offers(payload, count, now)))
+        self.writes.append(Spans(*self._tasks.take_offers(bytearray(payload), count, age_ms, now)))
 
     def take_answers(self, payload: bytes) -> None:
         table, data = self._tasks.take_answers(payload)

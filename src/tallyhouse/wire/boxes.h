@@ -33,6 +33,30 @@ static inline void share_offer(Buffer *data, Encoded *offer) {
     if (offer->size > SHARED_BYTES) append(data, offer->data, offer->size);
 }
 
+#define FIELDS_BEFORE_START 4 /* of an Offer, each of them nil, a string or bytes */
+
+static inline uint64_t big_endian(const uint8_t *at, size_t width) {
+    uint64_t value = 0;
+    while (width--) value = value << 8 | *at++;
+    return value;
+}
+
+/* Takes from an encoded Offer's `start_ms`, down to 0. It keeps its width. A malformed one is left alone. */
+static inline void age_offer(uint8_t *offer, size_t size, uint64_t by_ms) {
+    size_t at = size && *offer == 0xDC ? 3 : 1; /* past the array's header */
+    for (int field = 0; field < FIELDS_BEFORE_START && at < size; field++) {
+        uint8_t kind = offer[at++];
+        size_t width = kind >= 0xD9 ? 1 << (kind - 0xD9) % 3 : kind >= 0xC4 ? 1 << (kind - 0xC4) % 3 : 0;
+        if (at + width > size) return;
+        at += width + (kind < 0xC0 ? kind & 0x1F : big_endian(offer + at, width));
+    }
+    if (at >= size) return;
+    size_t width = offer[at] >= 0xCC ? 1 << (offer[at++] - 0xCC) % 4 : 1;
+    if (at + width > size) return;
+    uint64_t value = big_endian(offer + at, width);
+    for (value -= Py_MIN(value, by_ms); width--; value >>= 8) offer[at + width] = value;
+}
+
 /* One worker's outcomes, then a TASKS frame of at most MOST_OFFERS. */
 static inline void add_tasks(Buffer *table, Buffer *data, size_t to, Box *box, uint8_t *filled,
                              const Ticket *tickets, const Encoded *const *offers, size_t count) {

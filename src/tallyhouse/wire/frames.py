@@ -48,10 +48,10 @@ class _Versioned(msgspec.Struct):
 _versioned = msgspec.msgpack.Decoder(_Versioned)
 
 
-def check_protocol(hello: bytes, ours: int) -> None:
+def check_protocol(hello: bytes, ours: int, oldest: int | None = None) -> None:
     """Read only a greeting's version, since the rest of it may differ between versions."""
     theirs = decode(_versioned, hello).protocol
-    if theirs != ours:
+    if not (oldest or ours) <= theirs <= ours:
         raise ProtocolError(
             f"incompatible versions: this node speaks protocol {ours} and the caller speaks {theirs}; "
             "upgrade the older one"

@@ -19,7 +19,8 @@ import struct
 
 from msgspec import Struct
 
-RELAY_PROTOCOL = 2
+RELAY_PROTOCOL = 3
+OLDEST_RELAY_PROTOCOL = 2  # which lacks DEPOSED
 ALPN = "tallyhouse-relay"  # offered in TLS, so that a crowded node can begin its handshake first
 
 # From a relay.
@@ -34,6 +35,7 @@ TELL = 48  # count is the worker's number; SERIAL, then one frame for that worke
 OFFERS = 49  # count offers, each an OFFER_HEAD and its bytes; then TASK rows, with each worker's together
 ANSWERS = 50  # ANSWER rows
 PULSE = 51  # count is the link's spacing in milliseconds; PULSE_BODY. It ends each write.
+DEPOSED = 52  # to a standby: a list of nodes that have just lost a shard's lead by their silence
 
 SERIAL = struct.Struct("<I")
 # When the verdicts were current, on the gateway's clock as the relay counts it on from pulses; the seconds to

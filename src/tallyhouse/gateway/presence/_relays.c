@@ -12,7 +12,6 @@
 #define FRAME_BYTES (4 << 20)
 #define USUAL_READ_BYTES (256 << 10)
 #define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
-#define FIELDS_BEFORE_START 4 /* of an Offer, each of them nil, a string or bytes */
 #define LONGEST_TRANSIT_S 0.5
 #define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
@@ -269,23 +268,6 @@ static PyObject *offer(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#", BYTES(direct));
 }
 
-/* Where a MessagePack nil, string or byte string ends. */
-static uint8_t *past_text(uint8_t *at) {
-    size_t width = *at >= 0xD9 ? 1 << (*at - 0xD9) : *at >= 0xC4 ? 1 << (*at - 0xC4) : 0;
-    size_t size = *at < 0xC0 ? *at & 0x1F : 0;
-    for (size_t place = 1; place <= width; place++) size = size << 8 | at[place];
-    return at + 1 + width + size;
-}
-
-/* Takes from a MessagePack unsigned integer, down to 0. It keeps its width. */
-static void reduce(uint8_t *at, uint64_t by) {
-    size_t width = *at >= 0xCC ? 1 << (*at - 0xCC) : 1;
-    uint64_t value = 0;
-    at += *at >= 0xCC;
-    for (size_t place = 0; place < width; place++) value = value << 8 | at[place];
-    for (value -= Py_MIN(value, by); width--; value >>= 8) at[width] = value;
-}
-
 /* An offer's times count from its arrival, so those that have waited in an outbox are brought forward. */
 static void age_offers(Link *link, PyObject *outbox, double now) {
     uint32_t waited_ms = (int64_t)(now * 1000) - (int64_t)(link->held_at * 1000);
@@ -293,10 +275,7 @@ static void age_offers(Link *link, PyObject *outbox, double now) {
     for (; at < end; at += sizeof(Header) + ((Header *)at)->size) {
         OfferHead *head = (OfferHead *)(at + sizeof(Header));
         for (size_t left = ((Header *)at)->kind == OFFERS ? ((Header *)at)->count : 0; left; left--) {
-            uint8_t *field = (uint8_t *)(head + 1);
-            field += *field == 0xDC ? 3 : 1; /* the array's header */
-            for (size_t before = 0; before < FIELDS_BEFORE_START; before++) field = past_text(field);
-            reduce(field, waited_ms);
+            age_offer((uint8_t *)(head + 1), head->size, waited_ms);
             head->due_ms -= Py_MIN(head->due_ms, waited_ms);
             head = (OfferHead *)((char *)(head + 1) + head->size);
         }

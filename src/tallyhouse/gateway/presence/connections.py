@@ -21,7 +21,7 @@ from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import check_protocol, decode, frame
-from tallyhouse.wire.relay import LINK, RELAY_PROTOCOL, LinkHello
+from tallyhouse.wire.relay import LINK, OLDEST_RELAY_PROTOCOL, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
 from tallyhouse.wire.worker import BEAT, HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
@@ -274,7 +274,7 @@ class Connections:
         self.streams.trust(connection)
 
     def _greet_link(self, connection: int, payload: bytes, now: float) -> None:
-        check_protocol(payload, RELAY_PROTOCOL)
+        check_protocol(payload, RELAY_PROTOCOL, OLDEST_RELAY_PROTOCOL)
         hello = decode(_link_hello, payload)
         self._authorize(hello.token)
         if self.shut:
