@@ -52,8 +52,9 @@ def test_a_leader_whose_whole_node_is_silent_is_given_up_at_once_each_time(follo
 @pytest.mark.parametrize(("trip_s", "answer_s"), [(0, 0.005), (0.05, 0.12)])
 def test_a_slow_leader_whose_node_answers_keeps_its_time(follower, trip_s, answer_s):
     follower.front.least_round_trip_s = trip_s
-    follower.hear(follower.front, answer_s)
+    follower.front.send.side_effect = lambda _: follower.hear(follower.front, answer_s)
     assert not follower.gives_up_within(1)
+    assert follower.front.send.call_count <= sounding.PROMPT_PROBES
 
 
 def test_a_follower_that_stalls_itself_concludes_nothing(follower):
@@ -72,3 +73,8 @@ def test_after_a_node_that_had_only_stalled_it_waits_out_the_usual_timeout(follo
     assert follower.gives_up_within(1)
     assert not follower.gives_up_within(sounding.SHY_S)
     assert follower.gives_up_within(1)
+
+
+def test_a_node_that_is_lost_just_after_it_answered_is_given_up_as_soon(follower):
+    follower.hear(follower.front, 0.005)
+    assert follower.gives_up_within(0.045)

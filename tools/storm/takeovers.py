@@ -22,7 +22,7 @@ def install():
     from tallyhouse.replica.server import Server
     from tallyhouse.rounds.shard import Shard
 
-    _after(Election, "hurry", lambda *_: "hint")
+    _after(Election, "hurry", lambda self, _, now: f"hint({(now - self._quiet_since) * 1000:.0f})")
     _after(Election, "_open", lambda *_, trial, forced: "trial" if trial else "stand")
     _after(Leader, "__init__", lambda *_: "won")
     _after(Shard, "lead", lambda *_: "leads")

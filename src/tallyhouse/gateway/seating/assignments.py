@@ -38,6 +38,7 @@ ACKNOWLEDGED_S = (
 GATHER_ROWS = 256  # so many at once are a crowd's
 GATHER_WORKERS = 2500  # on a gateway, where a trickle of returners changes every round in every step
 GATHER_S = 0.15
+CROWD_GAP_S = 0.015  # after which a crowd is over. Graces stand still until its seats are adopted.
 ADOPTED_ROUNDS = 1000  # in one step
 CANCELLED_S = 15.0  # after a seal, in which a worker that comes back with one of its tasks is told to stop
 
@@ -49,6 +50,7 @@ class SeatAssignments:
         self.open: set[int] = set()  # the rounds that the shard's leader has said are open
         self.has_unseated = False  # some worker, which the dispatcher may have passed over
         self._gathering_since = self._came = math.inf  # the second is of the first worker among them
+        self._crowded_at = math.inf  # when the latest crowd among them came
         self._shard, self._roster, self._leases = shard, roster, leases
         self._register = Register()
         self._rounds, self.answered = self._register.by_key, self._register.answered
@@ -130,6 +132,8 @@ class SeatAssignments:
         if not (count := np.count_nonzero(is_wanted)):
             return
         self._came = min(self._came, came)
+        if count >= GATHER_ROWS:
+            self._crowded_at = now
         if count >= GATHER_ROWS or len(roster.hellos) >= GATHER_WORKERS:
             self._gathering_since = min(self._gathering_since, now)
         brought = _dealing.note_brought(roster.table, rows, is_wanted, roster.brought, now, DAY)
@@ -142,7 +146,7 @@ class SeatAssignments:
 
     def _adopt_gathered(self, now: float) -> None:
         gathered, self._gathered, came = self._gathered, {}, self._came
-        self._gathering_since = self._came = math.inf
+        self._gathering_since = self._came = self._crowded_at = math.inf
         for attempt, parts in gathered.items():
             rounds = sorted(_dealing.sort_brought(b"".join(parts), attempt))
             for first in range(0, len(rounds), ADOPTED_ROUNDS):
@@ -246,7 +250,7 @@ class SeatAssignments:
 
     def note_time(self, now: float) -> None:
         """A leader that loses this gateway must know which tasks had arrived."""
-        if now >= self._gathering_since + GATHER_S:
+        if now >= min(self._gathering_since + GATHER_S, self._crowded_at + CROWD_GAP_S):
             self._adopt_gathered(now)
         elif self._adopting:
             self._adopt_some(now)
