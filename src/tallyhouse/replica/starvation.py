@@ -7,6 +7,16 @@ from tallyhouse.stalls import MOST_EACH_S
 STARVED_LEADER_S = 0.4  # of patience that its stalls have earned, at which a leader makes way,
 TENURE_S = 5.0  # if it has led for this long
 MEMORY_S = 60.0  # for which it then asks not to be given the lead
+LIGHT_ROUNDS = 20_000  # open ones, which a new leader takes over in about a second
+ROUND_S = 5e-6  # for each further one,
+MOST_BURDEN_S = (
+    0.4  # and at most, so that a frozen leader's rounds still seal within a second of their deadlines
+)
+
+
+def burden_s(open_rounds: int) -> float:
+    """How much longer a leader's stalls are borne, since another would take seconds, then stall as much."""
+    return round(min(MOST_BURDEN_S, max(0, open_rounds - LIGHT_ROUNDS) * ROUND_S), 2)
 
 
 class Starvation:
