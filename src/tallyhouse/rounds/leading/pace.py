@@ -9,6 +9,9 @@ other tick.
 
 A job whose last round took only a few ticks is **quick**. While it has a round, its shard waits only as long
 as its rate of results calls for, however many slow rounds are open.
+
+A job that opens many brief rounds at once is **streaming**. Each slot then stands idle from a result to the
+next deal, which is two entries later, so the pace would bound its rate.
 """
 
 import math
@@ -34,6 +37,9 @@ LEISURELY_S = 3.0  # that each round has taken, of those sealed in as long,
 LIGHT_ROUNDS = 100  # if no entry has submitted or opened more than these
 QUICK_JOB_S = 0.2
 BUSY_RESULTS = 10_000  # a second, from which even a quick job waits the whole pace
+STREAM_ROUNDS = 64  # that one job opens in an entry, and which cost far more than the entry does
+STREAM_S = 0.5  # if they take less than this, then for as long
+STREAM_PACE_S = 0.008  # entries are this close
 
 
 class Pacer:
@@ -46,7 +52,7 @@ class Pacer:
         self._misses, self._respite_ends = 0, -math.inf
         self._led_at = self._hasty_at = clock
         self._slow_seal_at, self._tick_s = -math.inf, TICK_S
-        self._quick_until = self._bulk_until = -math.inf
+        self._quick_until = self._bulk_until = self._stream_until = -math.inf
         self._worked_at = clock
         self._results = 0.0  # in about the last second
 
@@ -68,6 +74,8 @@ class Pacer:
         affordable = max((clock - oldest.started) / 16, usual / 32, (count - 1) * 0.0005)
         if clock < self._bulk_until:
             affordable = min(affordable, BULK_PACE_S)
+        elif clock < self._stream_until:
+            affordable = min(affordable, STREAM_PACE_S)
         elif clock < self._quick_until:
             affordable = min(affordable, self._load_pace)
         return min(self._slowest, self._surroundings.stretch * min(PACE_S, PACE_S / 4 * count, affordable))
@@ -88,6 +96,8 @@ class Pacer:
             self._slow_seal_at = entry.clock
 
     def opened(self, keys: list[int], clock: float) -> None:
+        if len(keys) >= STREAM_ROUNDS and job_of(keys[-1]) == job_of(keys[-STREAM_ROUNDS]):
+            self._stream_until = clock + STREAM_S if self._usual_s(job_of(keys[-1])) < STREAM_S else -math.inf
         if keys and self._results < BUSY_RESULTS:
             usual_s = min(map(self._usual_s, set(map(job_of, keys))))
             if usual_s < QUICK_JOB_S:
