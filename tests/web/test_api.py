@@ -104,7 +104,7 @@ def test_a_batch_is_answered_round_by_round_and_is_safe_to_repeat(api, crew):
     refused, taken = api("POST", path, {"rounds": mixed}, job=job.name)["rounds"]
     assert (refused["error"], taken, job.seal(257).value) == ("Conflict", 257, 3)
 
-    api("POST", path, {"rounds": [{"input": 0}] * 1025}, 400, job=job.name)
+    api("POST", path, {"rounds": [{"input": 0}] * 2049}, 400, job=job.name)
     api("POST", path, {"rounds": [{"input": 0}, {"key": "no input"}]}, 400, job=job.name)
     api("POST", path, {"rounds": [{"input": "x" * 600_000}] * 2}, 413, job=job.name)
     assert job.info().submitted == 257

@@ -56,6 +56,7 @@ from tallyhouse.wire.mesh import round_key
 RECOUNT_S = 0.05
 DISK_WAIT_S = 5.0
 MANY_KEYS = 32  # new ones, which are logged in columns. Fewer may open in the entry that submits them.
+STEP_CALLS = 512  # of a batch, that are decided one by one in a turn of the loop
 LOOKUPS = 3  # that answer none of a batch, before it is sent back
 REGATHER_S = LONGEST_GRACE_S + 1  # for which a call waits here for workers, and is then sent back
 
@@ -239,6 +240,8 @@ class Intake:
             elif step is None:
                 step = self._ask(job, CheckedSubmit(call, checked), refusals)
             steps.append(step)
+            if not len(steps) % STEP_CALLS:
+                await asyncio.sleep(0)
             if isinstance(step, CheckedSubmit):
                 step.searched, step.may_spool = searched, not refusals.of_spool
             if isinstance(step, Stale):
@@ -450,7 +453,11 @@ def _was_short(call: Submit, rounds: list[Asked]) -> bool:
 
 def _parts(calls: list[Submit]) -> Iterator[tuple[list[bytes], dict[bytes, Submit]]]:
     """In order: each call's label, and each label's first call. The others share its outcome."""
-    labels, firsts = list[bytes](), dict[bytes, Submit]()
+    labels = list(map(label_of, calls))
+    if len(firsts := dict(zip(labels, calls, strict=True))) == len(calls):
+        yield labels, firsts
+        return
+    labels, firsts = [], {}
     for call in calls:
         first = firsts.setdefault(label := label_of(call), call)
         if first is not call and not _are_alike(first, call):

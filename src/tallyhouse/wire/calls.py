@@ -20,7 +20,7 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
 from tallyhouse.model.teams import Viewer
 
-BATCH_INPUTS = 1024  # of one job, in one call or one log entry
+BATCH_INPUTS = 2048  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
 FIRST_KEYS = 16  # of a run, whose stored grades choose its version
 REQUEST_BYTES = 20
