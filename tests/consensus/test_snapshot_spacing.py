@@ -8,7 +8,7 @@ from tallyhouse.consensus.tuning import Tuning
 
 
 @pytest.mark.parametrize(
-    ("took_s", "intervals", "is_due"), [(0.1, 1.3, True), (10, 1.3, False), (10, 5.1, True)]
+    ("took_s", "intervals", "is_due"), [(0.1, 1.3, True), (10, 5.9, False), (10, 10.1, True)]
 )
 def test_a_slow_snapshot_lets_the_log_grow_further_before_the_next(took_s, intervals, is_due):
     log, tuning = Mock(), Tuning()

@@ -8,7 +8,8 @@ from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.service import Service
 from tallyhouse.consensus.tuning import Tuning
 
-REST_TIMES = 3  # as long as a snapshot took, in which the log may grow by so many more intervals
+REST_TIMES = 3  # as long as a snapshot took, in which the log may grow
+RESTING_INTERVALS = 8  # to so many
 
 
 class Machine:
@@ -55,7 +56,7 @@ class Machine:
     def next_save(self, purge: bool, now: float) -> Save | None:
         if self.saving:
             self._rested_at = now + REST_TIMES * (now - self._saving_since)
-        interval_bytes = self._interval_bytes * (1 + REST_TIMES if now < self._rested_at else 1)
+        interval_bytes = self._interval_bytes * (RESTING_INTERVALS if now < self._rested_at else 1)
         intervals = max(
             (self.applied - self.snapshot_index) / self._interval_entries,
             self._log.size_bytes(self.snapshot_index, self.applied) / interval_bytes,

@@ -15,6 +15,7 @@ from tallyhouse.wire.mesh import job_of
 
 OPEN_S = 0.3  # a round that closes sooner is not worth the disk's work,
 LEFT_S = 2.0  # and one with less time left could not wait for it
+TRIED_S = 0.1  # in place of the first, if the job's rounds outlast both
 ENTRY_BYTES = 4 * limits.MIB
 FETCHED_BYTES = 32 * limits.MIB
 
@@ -54,7 +55,9 @@ class Shelf:
             if not jobs.held.is_short(job_id) or len(jobs[job_id].queue) > jobs[job_id].open_count:
                 continue
             self._unshelved.move_to_end(job_id)
-            while rounds and (round_ := next(iter(rounds.values()))).started + OPEN_S <= clock:
+            is_slow = min((took_s for _, took_s in jobs[job_id].recent), default=0.0) > LEFT_S
+            opened_by = clock - (TRIED_S if is_slow else OPEN_S)
+            while rounds and (round_ := next(iter(rounds.values()))).started <= opened_by:
                 if size >= ENTRY_BYTES:
                     return chosen
                 self.forget(round_.key)
