@@ -1,7 +1,6 @@
-"""Batches of new keys, and inputs that a run gives up, on real replicas and the simulator's clock."""
+"""Inputs that a run gives up, on real replicas and the simulator's clock."""
 
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -9,12 +8,9 @@ from msgspec.structs import replace
 from tallyhouse.backup import file, take
 from tallyhouse.backup.survey import survey
 from tallyhouse.errors import Expired
-from tallyhouse.model.question import hash_of_input
 from tallyhouse.model.seal import Detail, digest_of
-from tallyhouse.rounds.replicated.bulk import submits
 from tallyhouse.wire.api import DescribeCluster, ReadView
 from tallyhouse.wire.calls import LAST_ROUND, ReadDetail, ReadSeals, Seals
-from tests.replica.test_simulated_shard import story_of
 from tests.replica.test_spools import change, info, inputs_that_ran, paused_story, queue, send
 
 
@@ -67,14 +63,3 @@ def test_such_a_seal_is_kept_from_its_turn_and_is_in_a_backup(tmp_path):
         story.world.clock.run(90)
         with pytest.raises(Expired):
             settled(story, 10)
-
-
-def test_a_batch_of_new_keys_is_one_command_and_a_repeat_of_it_starts_no_round():
-    with story_of(0) as story, patch.object(submits, "queue_all", wraps=submits.queue_all) as queue_all:
-        calls = [story.submit(f"k{number}") for number in range(40)]
-        calls = [replace(call, input_hash=hash_of_input(call.input)) for call in calls]
-        for wait_s in 0, 1, 40:
-            assert send(story, calls) == [*range(1, 41)]
-            story.world.clock.run(wait_s)
-        assert send(story, calls) == [*range(1, 41)] and info(story).sealed == 40
-        assert queue_all.call_count == len(story.nodes)

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections import Counter
+from collections import Counter, defaultdict
 from random import Random
 
 import numpy as np
@@ -158,6 +158,12 @@ class Twins:
             some_blobs = self.random.choice([0, 0, 3]), self.random.choice([0, 22, 10**9])
             arguments = key, bytes(self.native[key].accepted_runs), runs, *some_blobs
             assert _sheet.gather(*arguments) == run_rules.gather(*arguments)
+        fanouts = {key: len(self.native[key].cells) // SEAT_OUTCOME.itemsize for key in wanted}
+        small, room = [key for key in wanted if fanouts[key] < 128], self.random.choice([22, 10**9])
+        names = defaultdict(lambda: self.random.choice(["", "é", *"abcdefgh"]))
+        for key, found in zip(small, _sheet.gather_whole(self.native, small, runs, names, room), strict=True):
+            theirs = bytes(self.native[key].accepted_runs) + runs
+            assert found == run_rules.gather_whole(key, fanouts[key], theirs, names, room)
 
     def compare_rounds(self):
         for key, plain in self.plain.items():

@@ -1,13 +1,17 @@
 """Rounds that are submitted, opened and sealed in bulk leave what they would one at a time."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import asdict, replace
 
 from tallyhouse import limits, values
 from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, Vote
+from tallyhouse.gateway.seating.claims import Claims
 from tallyhouse.model.question import hash_of_input
 from tallyhouse.model.seal import digest_of
 from tallyhouse.rounds import abridging
+from tallyhouse.rounds.leading import pace
 from tallyhouse.rounds.leading.closing import stencil
 from tallyhouse.rounds.replicated import records, settling, snapshot
 from tallyhouse.rounds.replicated.bulk import openings, submits
@@ -15,8 +19,11 @@ from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Ope
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
+from tallyhouse.wire.history import one_by_one
+from tallyhouse.wire.mesh import Claim
 from tests.rounds.bench import new_shard, spec_of
-from tests.seats.test_bundles import answer, with_rounds
+from tests.seats.bench import Bench
+from tests.seats.test_bundles import answer, submit, with_rounds
 
 
 def call(number, **fields):
@@ -136,7 +143,7 @@ def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, ans
         machine = snapshot.restore(states[0][1])
         machine.apply(Entry(FORMAT, machine.clock + 4))
         assert list(machine.rounds) == list(machine.open) and not machine.retiring_runs
-        stored = {record.key: record for record in shard.machine.records + machine.records}
+        stored = {record.key: record for record in one_by_one(shard.machine.records + machine.records)}
         rounds = {key: replace(each, place=0) for key, each in shard.machine.rounds.items()}
         assert sorted(each.place for each in shard.machine.rounds.values()) == [0, *range(29)]
         job = replace(machine.jobs[1], recent=sorted(machine.jobs[1].recent))
@@ -170,3 +177,25 @@ def test_a_stencil_takes_any_text_and_leaves_a_gap_for_each_field():
         ("100%b %s", digest_of(s)) for s in bench.seals
     ]
     assert sorted(seal.key for seal in bench.seals) == [f"k{number}" for number in range(1, 9)]
+
+
+@pytest.mark.parametrize(("work_s", "pace_s"), [(0.01, pace.STREAM_PACE_S), (1.0, pace.PACE_S)])
+def test_only_a_stream_of_brief_rounds_quickens_a_busy_shards_pace(monkeypatch, work_s, pace_s):
+    monkeypatch.setattr(pace, "BUSY_RESULTS", 1)
+    bench = Bench(deadline=60)
+    bench.hire("aaa", slots=100, work_s=work_s)
+    submit(bench, range(1, 101))
+    bench.run(1)
+    for number in range(101, 1001):
+        bench.shards[1].leader.command(CheckedSubmit(call(number), 1 << 30), id)
+    bench.run(0.15)
+    assert bench.nodes["a"].gateway.sessions[1].pace == pace_s
+
+
+def test_rounds_open_in_bulk_beside_their_own_seats_that_wait(monkeypatch):
+    bench, _ = with_rounds(1)
+    claims = [Claim(bench.shards[1].machine.jobs[1].spec.need, 0)]
+    monkeypatch.setattr(Claims, "strongest", lambda *_: claims)
+    bench.run(0.5)
+    submit(bench, range(2, 602))
+    assert max(Counter(each.started for each in bench.shards[1].machine.open.values()).values()) > 200

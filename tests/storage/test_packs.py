@@ -8,7 +8,7 @@ import pytest
 
 from tallyhouse.storage import history_packs
 from tallyhouse.storage.history import History, Record
-from tallyhouse.wire.history import DROP, Copy, ListKeys, Lookup
+from tallyhouse.wire.history import DROP, Copy, ListKeys, Lookup, Records
 
 
 def key(job, kind, number):
@@ -42,7 +42,9 @@ def answers(folder, seed):
     with closing(History(folder)) as history:
         for now in range(40):
             added += (new := some_records(random, len(added), now))
-            history.add(added[-len(new) - 50 :] if random.random() < 0.1 else new)
+            if len(new) > 1 and random.random() < 0.5:
+                new = [Records(new[0].seq, [e.key for e in new], [e.body for e in new], new[0].expires)]
+            history.add(added[-120:] if random.random() < 0.1 else new)
             while random.random() < 0.5 and history.write(now):
                 while history.write(now):
                     pass

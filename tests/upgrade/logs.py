@@ -14,6 +14,7 @@ from tallyhouse.rounds.replicated.entry import Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.api import AddNode, IssueToken, OpenJob, RemoveNode, RevokeToken
+from tallyhouse.wire.history import one_by_one
 from tests.catalog.test_service import VIEW, spec
 from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
@@ -66,7 +67,7 @@ def replay_shard(logs):
             parts["answers"] += map(summary.answer_of, machine.apply(entry))
         parts["states"].append(summary.state_of(machine))
         machine.apply(Entry(entries[-1].format, machine.clock + LATER_S))
-        for record in machine.records:
+        for record in one_by_one(machine.records):
             kind = "drop" if record.key[0] == 0xFF else chr(record.key[4])
             parts[f"numbers and expiries of {kind!r} records"].append(
                 (record.seq, record.key, record.expires)

@@ -100,6 +100,11 @@ class Sum(_Numeric, frozen=True, tag="sum"):
     def footprint(self) -> Footprint:
         return Footprint(256)
 
+    def combine_few(self, kinds: bytes, words: bytes, blobs: list[bytes]) -> bytes | None:
+        if kinds.count(INT) == len(kinds) and abs(total := sum(memoryview(words).cast("q"))) < 1 << 63:
+            return msgspec.msgpack.encode(total)
+        return super().combine_few(kinds, words, blobs)
+
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         return encode(rounded(sum_floats(floats) + sum(ints)) if len(floats) else sum(ints))
 

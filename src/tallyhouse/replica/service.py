@@ -13,9 +13,11 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.recent import RecentSeals
+from tallyhouse.replica.starvation import burden_s
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
+from tallyhouse.wire.history import Record
 
 REST_TIMES = 5  # as long as a piece of a snapshot took, so that it slows the loop by a sixth at most
 LONGEST_REST_S = 0.06
@@ -79,9 +81,9 @@ class StoredShard(Shard):
             self._followed = self.machine.cuts
             self.archive.follow(self.machine.cuts, self.machine.seq)
         if self.machine.records:
-            self.needs_purge |= any(each.drops_a_job for each in self.machine.records if not each.body)
+            self.needs_purge |= any(each.drops_a_job for each in self.machine.records if type(each) is Record)
             self.archive.add(self.machine.records)
-            self.recent.add(self.machine.records)
+            self.recent.add(self.machine.records, len(self.machine.open))
             self.machine.records = []
 
     def lead(self, term: int, now: float, fed_term: int = 0) -> None:
@@ -121,7 +123,9 @@ class StoredShard(Shard):
 
     def strain_s(self) -> float:
         """An election would only add to an overload: every gateway and every reader would start afresh."""
-        return STRAIN_S if self.leader and self.leader.overload.is_strained else 0.0
+        if self.leader and self.leader.overload.is_strained:
+            return STRAIN_S
+        return burden_s(len(self.machine.open))
 
     def wake_at(self) -> float:
         return super().wake_at() if self._coming_term is None else -math.inf

@@ -8,7 +8,7 @@ import itertools
 import logging
 import shutil
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -19,12 +19,13 @@ from tallyhouse.storage import history_work, spans
 from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
-from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Row, Spans
+from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Records, Row, Spans, one_by_one
 
 __all__ = ["History", "Record"]
 
 MAX_PENDING_BYTES = 128 << 20
 RECORD_OVERHEAD_BYTES = 256
+PACKED_OVERHEAD_BYTES = 96
 MAX_MENDS = 64
 
 log = logging.getLogger(__name__)
@@ -45,7 +46,7 @@ class History:
         self._followed = 0  # the machine's last number, as of its cuts
         self._logged = 0  # and as of its records. The log will give any above it.
         self._lock = threading.Lock()
-        self._pending: list[Record] = []
+        self._pending: list[Record | Records] = []
         self._queued: Spans = ()  # the numbers in `_pending`
         self._stored: Spans = ()
         self._shed: Spans = ()  # added while memory was full, so that only the log has them
@@ -70,13 +71,13 @@ class History:
             self._followed = seq
             return True
 
-    def add(self, records: list[Record], may_shed: bool = False) -> None:
+    def add(self, records: Sequence[Record | Records], may_shed: bool = False) -> None:
         """Only a failing disk may shed records for lack of memory: a burst would do so on every replica."""
         with self._lock:
             numbers = _spans_of(records)
             self.head = max([self.head, *(stop - 1 for _, stop in numbers)])
-            self._logged = records[-1].seq if records else self._logged
-            queued = self._shed_past_limit(records) if may_shed else records
+            self._logged = _span_of(records[-1])[1] - 1 if records else self._logged
+            queued = self._shed_past_limit(list(one_by_one(records))) if may_shed else records
             self.pending_bytes += _size_bytes(queued)
             self._pending += queued
             self._queued = spans.union(self._queued, _spans_of(queued) if may_shed else numbers)
@@ -255,7 +256,7 @@ class History:
         return is_behind(self._cuts, cuts) and self._followed <= agreed(self._cuts, cuts)
 
     def _forget_above(self, last: int) -> None:
-        self._pending = [record for record in self._pending if record.seq <= last]
+        self._pending = [record for record in one_by_one(self._pending) if record.seq <= last]
         self.pending_bytes, self._queued = _size_bytes(self._pending), _spans_of(self._pending)
         self._shed = spans.common(self._shed, ((0, last + 1),))
         self.head, self._logged = last, min(self._logged, last)
@@ -417,13 +418,22 @@ def _bytes_in(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.glob("*"))
 
 
-def _spans_of(records: list[Record]) -> Spans:
-    seqs = [record.seq for record in records]
-    if seqs and seqs == list(range(seqs[0], seqs[0] + len(seqs))):  # as the state machine makes them
-        return ((seqs[0], seqs[-1] + 1),)
-    return spans.union([(seq, seq + 1) for seq in seqs])
+def _span_of(each: Record | Records) -> tuple[int, int]:
+    return each.seq, each.seq + (len(each.keys) if isinstance(each, Records) else 1)
 
 
-def _size_bytes(records: list[Record]) -> int:
-    content_bytes = sum([len(record.key) + len(record.body) for record in records])
-    return content_bytes + RECORD_OVERHEAD_BYTES * len(records)
+def _spans_of(records: Sequence[Record | Records]) -> Spans:
+    starts, stops = zip(*map(_span_of, records), strict=True) if records else ((), ())
+    if starts and starts[1:] == stops[:-1]:  # as the state machine makes them
+        return ((starts[0], stops[-1]),)
+    return spans.union(zip(starts, stops, strict=True))
+
+
+def _size_bytes(records: Sequence[Record | Records]) -> int:
+    size = 0
+    for each in records:
+        if isinstance(each, Records):
+            size += sum(map(len, each.bodies)) + (len(each.keys[0]) + PACKED_OVERHEAD_BYTES) * len(each.keys)
+        else:
+            size += len(each.key) + len(each.body) + RECORD_OVERHEAD_BYTES
+    return size

@@ -6,6 +6,7 @@ a damaged tree no longer finds. So every search is made in two separate trees, w
 
 import contextlib
 import math
+from collections.abc import Sequence
 from itertools import compress
 from operator import attrgetter
 from pathlib import Path
@@ -21,7 +22,7 @@ from tallyhouse.storage.history_packs import PACKS_SCHEMA, Packs, packed
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
-from tallyhouse.wire.history import DROP, Record, Row, Spans
+from tallyhouse.wire.history import DROP, Record, Records, Row, Spans
 
 VERSION = 4
 PAGE_ROWS = 256
@@ -269,17 +270,16 @@ class HistoryFile:
             found.update(compress(zip(some, seqs, strict=False), seqs))
         return found
 
-    def add_all(self, records: list[Record]) -> None:
+    def add_all(self, records: Sequence[Record | Records]) -> None:
         """Merge the state machine's records. Runs of like ones are packed, if they are all new."""
         packs, others = packed(records)
-        keys = [key for pack in packs for key in pack.keys]
-        are_distinct = len(set(keys)) == len(keys)
-        taken = self.find_all(keys).keys()
-        new = []
+        are_new, new = self.packs.are_new(packs), []
         for pack in packs:
             is_numbered = pack.first <= self.state.head and self.seqs(pack.first, pack.stop, 1)
-            if are_distinct and taken.isdisjoint(pack.keys) and not is_numbered:
+            if are_new and not is_numbered:
                 new.append(pack)
+            elif not is_numbered and self.packs.are_new([pack]):
+                self.packs.put([pack])
             else:
                 others += map(pack.row, pack.seqs)
         self.packs.put(new)

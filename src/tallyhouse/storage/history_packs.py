@@ -6,20 +6,22 @@ expires or is dropped whole. Anything else that changes one of its records first
 """
 
 from bisect import bisect_right
-from collections.abc import Sequence
-from itertools import chain, groupby
+from collections.abc import Iterator, Sequence
+from itertools import chain, groupby, pairwise
 from operator import attrgetter
 
-from msgspec import Struct
+import numpy as np
+from msgspec import Struct, json
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
 from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
-from tallyhouse.wire.history import DROP, JOB_BYTES, Record, Row
+from tallyhouse.wire.history import DROP, JOB_BYTES, Record, Records, Row, one_by_one
 
 LEAST_RECORDS = 4
 MOST_RECORDS = 32  # all of which are read for any one
+KEY_BYTES = 1023  # at most
 
 PACKS_SCHEMA = [
     "CREATE TABLE packs (first INTEGER PRIMARY KEY, stop INTEGER, due REAL, checked BLOB)",
@@ -36,7 +38,16 @@ _LOAD = "SELECT first, stop, due, checked FROM packs WHERE first IN "
 _NEAREST = _LOAD + "(SELECT (SELECT max(first) FROM packs WHERE first <= column1) FROM (VALUES {}))"
 _DUE = _LOAD + "(SELECT first FROM packs INDEXED BY packs_by_due WHERE due <= ? LIMIT ?)"
 _PUT = "INSERT OR FAIL INTO packs SELECT * FROM (VALUES {}) WHERE column1"
-_PUT_KEYS = "INSERT OR FAIL INTO packed SELECT * FROM (VALUES {}) WHERE column2"
+# Binding a value takes longer than storing it, so many packs' keys go in one blob: see `_listed`.
+_LISTED = (
+    "SELECT substr(?1, value >> 10 & 0x3FFFFFF, value & 1023) AS k, ?3 + (value >> 36) FROM json_each(?2)"
+)
+_ANY_TAKEN = f"""SELECT 1 FROM ({_LISTED})
+    WHERE EXISTS (SELECT 1 FROM records INDEXED BY by_key WHERE key = k)
+    OR EXISTS (SELECT 1 FROM records INDEXED BY by_key_again WHERE key = k)
+    OR EXISTS (SELECT 1 FROM packed {_KEY_TREES[0]} WHERE key = k)
+    OR EXISTS (SELECT 1 FROM packed {_KEY_TREES[1]} WHERE key = k) LIMIT 1"""
+_PUT_KEYS = f"INSERT OR FAIL INTO packed {_LISTED}"
 _DELETE = "DELETE FROM packs WHERE first IN (VALUES {})"
 _DELETE_KEYS = "DELETE FROM packed WHERE key IN (VALUES {})"
 
@@ -64,30 +75,36 @@ class Pack(Struct, array_like=True):
         return Row(seq, self.keys[at], self.bodies[at], self.expires, self.expires)
 
 
-def packed(records: list[Record]) -> tuple[list[Pack], list[Record]]:
+def packed(records: Sequence[Record | Records]) -> tuple[list[Pack], list[Record]]:
     """The packs that these records could make, and the other records."""
-    packs, others = list[Pack](), list[Record]()
-    for _, alike in groupby(records, attrgetter("expires")):
-        if len(run := list(alike)) < LEAST_RECORDS:
-            others += run
+    runs, packs, others = (
+        [each for each in records if isinstance(each, Records)],
+        list[Pack](),
+        list[Record](),
+    )
+    for _, alike in groupby([each for each in records if isinstance(each, Record)], attrgetter("expires")):
+        if len(some := list(alike)) >= LEAST_RECORDS and (run := _run_of(some)):
+            runs.append(run)
+        else:
+            others += some
+    for run in runs:
+        is_large = max(map(len, run.bodies)) >= LARGE_BYTES or max(map(len, run.keys)) > KEY_BYTES
+        if (size := len(run.keys)) < LEAST_RECORDS or is_large:
+            others += one_by_one([run])
             continue
-        count = -(-len(run) // MOST_RECORDS)
-        for place in range(count):
-            some = run[len(run) * place // count : len(run) * (place + 1) // count]
-            if pack := _pack_of(some):
-                packs.append(pack)
-            else:
-                others += some
+        count = -(-size // MOST_RECORDS)
+        for start, stop in pairwise(size * place // count for place in range(count + 1)):
+            packs.append(Pack(run.seq + start, run.expires, run.keys[start:stop], run.bodies[start:stop]))
     return packs, others
 
 
-def _pack_of(records: list[Record]) -> Pack | None:
+def _run_of(records: list[Record]) -> Records | None:
     """They must be one job's, with numbers in a row."""
-    keys, bodies = [each.key for each in records], [each.body for each in records]
-    pack, job = Pack(records[0].seq, records[0].expires, keys, bodies), min(keys)[:JOB_BYTES]
-    is_one_jobs = any(job) and job < DROP and max(keys).startswith(job)
-    are_in_a_row = [each.seq for each in records] == list(pack.seqs)
-    return pack if is_one_jobs and are_in_a_row and max(map(len, bodies)) < LARGE_BYTES else None
+    keys, first = [each.key for each in records], records[0].seq
+    is_one_jobs = any(job := min(keys)[:JOB_BYTES]) and job < DROP and max(keys).startswith(job)
+    if not is_one_jobs or [each.seq for each in records] != list(range(first, first + len(keys))):
+        return None
+    return Records(first, keys, [each.body for each in records], records[0].expires)
 
 
 class Packs:
@@ -102,6 +119,12 @@ class Packs:
     def has_cached(self, seq: int) -> bool:
         return self._cached is not None and seq in self._cached.seqs
 
+    def are_new(self, packs: list[Pack]) -> bool:
+        """Whether their keys are all distinct, and none is in the file."""
+        keys = set(chain.from_iterable(pack.keys for pack in packs))
+        are_distinct = len(keys) == sum([len(pack.keys) for pack in packs])
+        return are_distinct and not any(self._db.run(_ANY_TAKEN, *listed) for listed in _listed(packs))
+
     def put(self, packs: list[Pack]) -> None:
         self._may_have_any |= bool(packs)
         large = [pack for pack in packs if sum(map(len, pack.bodies)) >= LARGE_BYTES]
@@ -111,9 +134,8 @@ class Packs:
         for some in batches(packs):
             fields = [(pack.first, pack.stop, pack.expires, checked(pack)) for pack in some]
             self._db.run_on_rows(_PUT, 4, list(chain.from_iterable(fields)))
-        seqs = list(chain.from_iterable(pack.seqs for pack in packs))
-        for keys, theirs in zip(batches(_keys_of(packs)), batches(seqs), strict=True):
-            self._db.run_on_rows(_PUT_KEYS, 2, list(chain.from_iterable(zip(keys, theirs, strict=True))))
+        for listed in _listed(packs):
+            self._db.run(_PUT_KEYS, *listed)
 
     def holding(self, seq: int) -> Pack | None:
         return self._cached if self.has_cached(seq) else self.holding_all([seq]).get(seq)
@@ -185,6 +207,17 @@ class Packs:
 
     def _spans(self, query: str, seq: int, limit: int) -> list[tuple[int, int]]:
         return self._db.agreed(query, "NOT INDEXED", "INDEXED BY packs_again", seq, limit)
+
+
+def _listed(packs: list[Pack]) -> Iterator[tuple[bytes, str, int]]:
+    """Their keys end to end, a list with each one's number, place and length, and the number to add."""
+    for _, near in groupby(packs, lambda pack: pack.first >> 15):
+        some = list(near)
+        keys, base = list(chain.from_iterable(pack.keys for pack in some)), some[0].first >> 15 << 15
+        sizes = np.fromiter(map(len, keys), np.int64, len(keys))
+        seqs = np.fromiter(chain.from_iterable(pack.seqs for pack in some), np.int64, len(keys))
+        listed = (seqs - base) << 36 | (sizes.cumsum() - sizes + 1) << 10 | sizes
+        yield b"".join(keys), json.encode(listed.tolist()).decode(), base
 
 
 def _keys_of(packs: list[Pack]) -> Sequence[bytearray]:

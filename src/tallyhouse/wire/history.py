@@ -1,5 +1,9 @@
 """A shard's sealed history: its records, and the calls by which replicas share them."""
 
+from collections.abc import Iterable, Iterator
+from itertools import count, repeat
+from typing import NamedTuple
+
 import msgspec
 
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
@@ -27,6 +31,23 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def drops_a_job(self) -> bool:
         """Such an order also has the disk wiped, which is too costly for one that only frees space."""
         return self.key.startswith(DROP) and len(self.key) <= len(DROP) + JOB_BYTES
+
+
+class Records(NamedTuple):
+    """Stands for one job's records with numbers in a row, on their way from the state machine to disk."""
+
+    seq: int  # of the first
+    keys: list[bytes]
+    bodies: list[bytes]
+    expires: float
+
+
+def one_by_one(records: Iterable[Record | Records]) -> Iterator[Record]:
+    for each in records:
+        if isinstance(each, Records):
+            yield from map(Record, count(each.seq), each.keys, each.bodies, repeat(each.expires))
+        else:
+            yield each
 
 
 class Row(Record, frozen=True):

@@ -9,7 +9,7 @@ import contextlib
 import math
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -33,12 +33,13 @@ from tallyhouse.wire.history import (
     ListKeys,
     Lookup,
     Record,
+    Records,
     Row,
 )
 
 WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
-MANY_RECORDS = 100  # added at once. While there are readers, the disk's thread takes them in without delay.
+MANY_RECORDS = 32  # in one run. While there are readers, the disk's thread takes them in without delay.
 STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves the disk to the log
 RETRY_S = 0.2
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
@@ -108,12 +109,12 @@ class Archive:
             self._disk.submit(self._history.cut_back, cuts, seq).result()
             self._crowded.set()
 
-    def add(self, records: list[Record]) -> None:
+    def add(self, records: Sequence[Record | Records]) -> None:
         """Take records from the state machine. They can be read at once, and adding one again is harmless."""
         self._history.add(records, may_shed=self._is_stuck)
         if self._history.pending_bytes >= WRITE_EARLY_BYTES and not self._write_error:
             self._crowded.set()
-        if len(records) >= MANY_RECORDS and time.monotonic() < self._read_at + WRITE_EVERY_S:
+        if time.monotonic() < self._read_at + WRITE_EVERY_S and any(map(_are_many, records)):
             self._is_piling_up.set()
 
     def skip_to(self, seq: int) -> None:
@@ -271,6 +272,10 @@ class Archive:
 
     async def _on_disk(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.wrap_future(self._disk.submit(work, *arguments))
+
+
+def _are_many(records: Record | Records) -> bool:
+    return isinstance(records, Records) and len(records.keys) >= MANY_RECORDS
 
 
 def misnumbered(than: str) -> str:

@@ -1,35 +1,48 @@
 """The last few seconds of seals, so that a reader who is a round or two behind needs no disk."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import repeat
 
 from tallyhouse import limits
 from tallyhouse.rounds.replicated import records
-from tallyhouse.wire.history import DROP, Record
+from tallyhouse.wire.history import DROP, Record, Records
 
-MOST_SEALS = 32_768
-MOST_BYTES = 32 * limits.MIB
+MOST_SEALS = 16_384  # and one for each open round, since a reader in order is that far behind
+MOST_BYTES = 32 * limits.MIB  # and for each open round,
+SEAL_BYTES = 256  # these
+
+_SEAL = records.seal_key(0, 0)[4]
 
 
 class RecentSeals:
     def __init__(self) -> None:
-        self._seals: dict[bytes, Record] = {}
-        self._added: deque[tuple[dict[bytes, Record], int]] = deque()  # together, with their bytes
+        self._seals: dict[bytes, tuple[bytes, float]] = {}  # each with its expiry
+        self._added: deque[tuple[tuple[bytes, ...], int]] = deque()  # keys, with their seals' bytes
         self._bytes = 0
 
-    def add(self, new: list[Record]) -> None:
-        """They are forgotten together too, unless one gets a drop order, which only history can judge."""
-        if seals := {each.key: each for each in new if each.key[4:5] == b"s"}:
-            self._added.append((seals, size := sum([len(each.body) for each in seals.values()])))
-            self._seals |= seals
-            self._bytes += size
-        for order in [each for each in new if not each.body and each.key.startswith(DROP)]:
-            self._seals.pop(order.key[len(DROP) :], None)
-        while len(self._seals) > MOST_SEALS or self._bytes > MOST_BYTES:
-            seals, size = self._added.popleft()
+    def add(self, new: Sequence[Record | Records], open_rounds: int = 0) -> None:
+        """One that gets a drop order is forgotten, since only history can judge that."""
+        for each in new:
+            if isinstance(each, Records):
+                if each.keys[0][4] == _SEAL:
+                    self._add(each.keys, each.bodies, each.expires)
+            elif each.key.startswith(DROP):
+                self._seals.pop(each.key[len(DROP) :], None)
+            elif each.key[4] == _SEAL:
+                self._add([each.key], [each.body], each.expires)
+        while (
+            len(self._seals) > MOST_SEALS + open_rounds or self._bytes > MOST_BYTES + SEAL_BYTES * open_rounds
+        ):
+            keys, size = self._added.popleft()
             self._bytes -= size
-            for key in seals:
+            for key in keys:
                 self._seals.pop(key, None)
+
+    def _add(self, keys: list[bytes], bodies: list[bytes], expires: float) -> None:
+        self._seals.update(zip(keys, zip(bodies, repeat(expires)), strict=True))
+        self._added.append((tuple(keys), size := sum(map(len, bodies))))
+        self._bytes += size
 
     def clear(self) -> None:
         self._seals, self._added, self._bytes = {}, deque(), 0
@@ -37,11 +50,11 @@ class RecentSeals:
     def read(self, job: int, numbers: Iterable[int], max_bytes: int, clock: float) -> list[bytes]:
         """These rounds' seals, as far as they are here and fit. The first always fits."""
         bodies: list[bytes] = []
-        for record in map(self._seals.get, records.seal_keys(job, numbers)):
-            if record is None or record.expires <= clock:
+        for found in map(self._seals.get, records.seal_keys(job, numbers)):
+            if found is None or found[1] <= clock:
                 break
-            max_bytes -= len(record.body)
+            max_bytes -= len(found[0])
             if bodies and max_bytes < 0:
                 break
-            bodies.append(record.body)
+            bodies.append(found[0])
         return bodies

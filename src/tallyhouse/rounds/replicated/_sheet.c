@@ -300,6 +300,112 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     return columns;
 }
 
+#define MOST_WHOLE_SEATS 127 /* so that MessagePack has each count of arrivals in one byte */
+
+typedef struct {
+    uint64_t key;
+    RoundResults *sheet;
+    Found *seats;
+    Py_ssize_t count, blob_bytes; /* the count is past the fan-out if the round has late work */
+    uint8_t arrivals[3 + ARRIVAL_BINS];
+} Whole;
+
+static void take_seats(Whole *whole, const Run *run) {
+    const char *blob = (const char *)(rows_of(run) + run->count), *end = blob + run->blob_bytes;
+    for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++) {
+        bool overruns = row->kind == KIND_BLOB && row->word > (size_t)(end - blob);
+        if (run->origin != whole->key || overruns || row->seat >= whole->sheet->fanout || whole->seats[row->seat].row) {
+            whole->count = MAX_SEATS + 1;
+            return;
+        }
+        whole->seats[row->seat] = (Found){row, blob};
+        blob += row->kind == KIND_BLOB ? row->word : 0;
+    }
+    whole->count += run->count, whole->blob_bytes += run->blob_bytes;
+    whole->arrivals[3 + run->arrival_bin] += run->count;
+}
+
+static PyObject *name_lines(const Whole *whole, PyObject *names, Buffer *lines) {
+    lines->size = 0;
+    for (Py_ssize_t seat = 0, size; seat < whole->count; seat++) {
+        OWNED worker = PyLong_FromUnsignedLongLong(whole->seats[seat].row->worker);
+        OWNED name = worker ? PyObject_GetItem(names, worker) : NULL;
+        const char *text = name ? PyUnicode_AsUTF8AndSize(name, &size) : NULL;
+        if (!text || !size)
+            return text ? Py_NewRef(Py_None) : NULL;
+        append(lines, text, size), append(lines, "\n", 1);
+    }
+    return PyBytes_FromStringAndSize(lines->data, lines->size);
+}
+
+static PyObject *columns_of_whole(const Whole *whole, PyObject *names, Buffer *lines) {
+    Person people[MOST_WHOLE_SEATS];
+    uint64_t words[MOST_WHOLE_SEATS];
+    char kinds[MOST_WHOLE_SEATS];
+    OWNED blobs = PyList_New(0);
+    for (Py_ssize_t seat = 0; blobs && seat < whole->count; seat++) {
+        const Row *row = whole->seats[seat].row;
+        people[seat] = (Person){whole->key, seat, row->worker}, kinds[seat] = row->kind, words[seat] = row->word;
+        if (row->kind == KIND_BLOB && append_new(blobs, PyBytes_FromStringAndSize(whole->seats[seat].blob, row->word)) < 0)
+            return NULL;
+    }
+    OWNED its_names = blobs ? name_lines(whole, names, lines) : NULL;
+    if (!its_names)
+        return NULL;
+    OWNED its_people = PyBytes_FromStringAndSize((char *)people, whole->count * sizeof(Person));
+    OWNED its_kinds = PyBytes_FromStringAndSize(kinds, whole->count);
+    OWNED its_words = PyBytes_FromStringAndSize((char *)words, whole->count * sizeof(uint64_t));
+    OWNED arrivals = PyBytes_FromStringAndSize((char *)whole->arrivals, sizeof whole->arrivals);
+    return PyErr_Occurred() ? NULL : PyTuple_Pack(6, its_people, its_kinds, its_words, blobs, arrivals, its_names);
+}
+
+static int by_key(const void *key, const void *item) {
+    return (*(const uint64_t *)key > ((const Sorted *)item)->key) - (*(const uint64_t *)key < ((const Sorted *)item)->key);
+}
+
+static PyObject *gather_whole(PyObject *module, PyObject *args) {
+    PyObject *sheets, *keys, *names;
+    Py_ssize_t room, seats = 0;
+    BORROWED(runs);
+    if (!PyArg_ParseTuple(args, "O!O!y*On", &PyDict_Type, &sheets, &PyList_Type, &keys, &runs, &names, &room))
+        return NULL;
+    BUFFER(of_rounds); BUFFER(of_order); BUFFER(of_seats); BUFFER(lines);
+    size_t count = PyList_GET_SIZE(keys);
+    Whole *rounds = (Whole *)reserve(&of_rounds, count * sizeof(Whole));
+    Sorted *order = (Sorted *)reserve(&of_order, 2 * count * sizeof(Sorted));
+    for (size_t i = 0; i < count; i++) {
+        uint64_t key = PyLong_AsUnsignedLongLong(PyList_GET_ITEM(keys, i));
+        RoundResults *sheet = PyErr_Occurred() ? NULL : find_sheet(sheets, key);
+        if (!sheet)
+            return NULL;
+        REQUIRE(sheet->fanout <= MOST_WHOLE_SEATS);
+        __builtin_prefetch(sheet->accepted_runs);
+        rounds[i] = (Whole){key, sheet, .arrivals = {0xDC, 0, ARRIVAL_BINS}}, order[i] = (Sorted){key, i};
+        seats += sheet->fanout;
+    }
+    Found *next = memset(reserve(&of_seats, seats * sizeof(Found)), 0, seats * sizeof(Found));
+    for (Whole *whole = rounds; whole < rounds + count; next += whole++->sheet->fanout) {
+        Py_buffer accepted = {.buf = PyBytes_AS_STRING(whole->sheet->accepted_runs), .len = whole->sheet->accepted_bytes};
+        whole->seats = next;
+        for (const Run *run = NULL; (run = next_run(&accepted, run));)
+            take_seats(whole, run);
+    }
+    order = sort(order, count);
+    for (const Run *run = NULL; (run = next_run(&runs, run));) {
+        uint64_t key = target_of(run->origin, run->outcome);
+        const Sorted *found = is_receipt(run->outcome) ? bsearch(&key, order, count, sizeof(Sorted), by_key) : NULL;
+        if (found)
+            take_seats(rounds + found->index, run);
+    }
+    OWNED all = PyErr_Occurred() ? NULL : PyList_New(0);
+    for (Whole *whole = rounds; all && whole < rounds + count; whole++) {
+        bool fits = whole->count == whole->sheet->fanout && whole->blob_bytes <= room;
+        if (append_new(all, fits ? columns_of_whole(whole, names, &lines) : Py_NewRef(Py_None)) < 0)
+            return NULL;
+    }
+    return Py_XNewRef(all);
+}
+
 static PyObject *seat_bitmap(const Run *run) {
     size_t size = 0;
     for (const Row *row = rows_of(run); row < rows_of(run) + run->count; row++)
@@ -378,6 +484,7 @@ static PyMethodDef functions[] = {
     {"origins", origins, METH_VARARGS},
     {"rounds_given_blobs", rounds_given_blobs, METH_VARARGS},
     {"record", record, METH_VARARGS},
+    {"gather_whole", gather_whole, METH_VARARGS},
     {"gather", gather, METH_VARARGS},
     {"seats_by_outcome", seats_by_outcome, METH_VARARGS},
     {0},

@@ -1,5 +1,6 @@
 """What every replica keeps of a round's results. run_rules.py defines the layout of runs and each rule."""
 
+from collections.abc import Mapping
 from typing import Any
 
 Contents = tuple[bytes, dict[tuple[int, int], int], memoryview]  # cells, others, accepted_runs
@@ -38,6 +39,16 @@ def gather(
     key: int, accepted_runs: bytes | memoryview, more_runs: bytes, skip: int, room_bytes: int, /
 ) -> tuple[bytes, bytes, bytes, list[bytes], list[int]]:
     """What the round counts of these runs: CONTRIBUTOR rows, kinds, words, some blobs, and arrivals."""
+
+def gather_whole(
+    sheets: dict[int, RoundResults],
+    keys: list[int],
+    more_runs: bytes,
+    names: Mapping[int, str],
+    room_bytes: int,
+    /,
+) -> list[tuple[bytes, bytes, bytes, list[bytes], bytes, bytes | None] | None]:
+    """The same for many small rounds, with arrivals encoded, and then the contributors' `name_lines`."""
 
 def seats_by_outcome(runs: bytes, wanted: dict[int, Any], /) -> list[tuple[int, int, bytes]]:
     """For each run whose origin is in `wanted`: that origin's key, the outcome, and a bitmap of the seats.

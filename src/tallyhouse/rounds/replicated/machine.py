@@ -18,6 +18,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Iterable
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -52,7 +53,7 @@ from tallyhouse.rounds.replicated.stamps import SWEEP_S
 from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
-from tallyhouse.wire.history import Record
+from tallyhouse.wire.history import Record, Records
 from tallyhouse.wire.mesh import Survivors, job_of, round_key
 
 FORMAT_4_ROUNDS, FORMAT_4_SEATS = 16_384, 1 << 20  # that a job could have open
@@ -83,7 +84,7 @@ class Machine:
         self.seq = 0
         self.key_hash = 0  # of the records' keys in their order, from format 5
         self.is_astray = False  # its records have other numbers than those of the last entry's leader
-        self.records: list[Record] = []  # for the history; the owner takes them
+        self.records: list[Record | Records] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self._has_whole_labels = self._has_new_defaults = False
@@ -388,10 +389,27 @@ class Machine:
         retiring, clock, keys = self.retiring, self.clock, []
         while retiring and retiring[0][0] < clock:
             key = heapq.heappop(retiring)[1]
-            keys += self.retiring_runs.pop(key, [key])
+            if (run := self.retiring_runs.pop(key, [key])) == [key] or not self._retire_whole(run):
+                keys += run
         self.jobs.originals.keep(keys)
         for job_id, theirs in itertools.groupby(keys, job_of):
             self._retire(self.jobs[job_id], theirs)
+
+    def _retire_whole(self, keys: list[int]) -> bool:
+        """What `_retire` comes to for a run of plain seals, unless any of them needs a ledger."""
+        job, rounds = self.jobs[job_of(keys[0])], list(map(self.rounds.__getitem__, keys))
+        is_old = self.clock >= min(rounds, key=attrgetter("started")).expires
+        if is_old or job.state == "deleted" or any(self.sheets[key].others for key in keys):
+            return False
+        self.jobs.originals.keep(keys)
+        labels = job.labels
+        for key, round_ in zip(keys, rounds, strict=True):
+            del self.rounds[key], self.sheets[key]
+            if (latest := labels.get(round_.asked.label)) and latest[0] == key & 0xFFFFFFFF:
+                del labels[round_.asked.label]
+        self._count(job.id, rounds[0].spec, 1 - len(keys), are_sealed=True)
+        self._count_retired(job, rounds[-1:])  # which has the highest number and place
+        return True
 
     def _retire(self, job: Job, keys: Iterable[int]) -> None:
         clock, labels, is_deleted = self.clock, job.labels, job.state == "deleted"
@@ -458,7 +476,7 @@ class Machine:
 
     def _store_all(self, keys: list[bytes], bodies: list[bytes], expires: float) -> None:
         """As `_store` does for each, from format 5."""
-        self.records += map(Record, itertools.count(self.seq + 1), keys, bodies, itertools.repeat(expires))
+        self.records.append(Records(self.seq + 1, keys, bodies, expires))
         self.seq, self.key_hash = self.seq + len(keys), zlib.crc32(b"".join(keys), self.key_hash)
 
     def _store(self, key: bytes, body: bytes, expires: float) -> None:

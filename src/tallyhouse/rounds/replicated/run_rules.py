@@ -13,11 +13,14 @@ Tests hold the C to this module on generated batches, and only tests call it: se
 """
 
 import struct
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.msgpack import encode
+
 from tallyhouse.model.outcome import FIRST_CODE
+from tallyhouse.model.seal import name_lines
 from tallyhouse.values import BLOB
 
 ARRIVAL_BINS = 20
@@ -165,6 +168,20 @@ def gather(
         if run.origin == key:
             arrivals[run.arrival_bin] += len(run.rows)
     return people, kinds, words, blobs, arrivals
+
+
+def gather_whole(
+    key: int, fanout: int, runs: bytes, names: Mapping[int, str], room_bytes: int
+) -> tuple[bytes, bytes, bytes, list[bytes], bytes, bytes | None] | None:
+    """For one round. None unless it counts every seat fresh and nothing else, and its blobs fit.
+
+    It has no `name_lines` if any name is empty.
+    """
+    people, kinds, words, blobs, arrivals = gather(key, runs, b"", 0, len(runs))
+    if not len(kinds) == sum(arrivals) == fanout or sum(map(len, blobs)) > room_bytes:
+        return None
+    named = [names[worker] for _, _, worker in PERSON.iter_unpack(people)]
+    return people, kinds, words, blobs, encode(arrivals), name_lines(named) if all(named) else None
 
 
 def seats_by_outcome(runs: bytes, wanted: Container[int]) -> list[tuple[int, int, bytes]]:

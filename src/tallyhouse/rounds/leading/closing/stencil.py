@@ -4,10 +4,12 @@ A seal has 47 fields, and those of full rounds differ in eleven. So the rest are
 """
 
 import hashlib
+from collections.abc import Iterable
+from itertools import chain, repeat
 from typing import Any
 
 from msgspec import Raw
-from msgspec.msgpack import Encoder
+from msgspec.msgpack import Encoder, decode
 from msgspec.structs import force_setattr, replace
 
 from tallyhouse.model.seal import SealRecord, digest_of, digested
@@ -22,35 +24,47 @@ LEAST_SEALS = 4  # fewer are not worth a stencil
 
 _GAP = b"\xc1\xff a field of its own \xfe"  # which no text can hold
 _GAPS: dict[str, Any] = dict.fromkeys((*FIELDS, "digest"), Raw(_GAP))
+_HEAD_BYTES = 3  # of an array of 16 items or more
 _encode = Encoder().encode
 
 
 class Stencil:
     def __init__(self, draft: SealRecord) -> None:
         self.draft = draft
-        self.rows: list[tuple[Any, ...]] = []  # each seal's FIELDS, then its packed contributors
+        self._columns: list[list[Any]] = [[] for _ in (*FIELDS, "packed contributors")]
 
-    def record_of(self, row: tuple[Any, ...]) -> SealRecord:
-        return replace(self.draft, **dict(zip(FIELDS, row, strict=False)))
+    def record_of(self, columns: list[list[Any]], place: int) -> SealRecord:
+        fields = {name: column[place] for name, column in zip(FIELDS, columns, strict=False)}
+        return replace(self.draft, **fields | {"arrivals": decode(fields["arrivals"])})
+
+    def extend(self, columns: Iterable[Iterable[Any]]) -> None:
+        """More seals' FIELDS, with their arrivals encoded, and then their packed contributors."""
+        for own, more in zip(self._columns, columns, strict=True):
+            own += more
 
     def add_to(self, entry: Entry) -> None:
         """The earliest round's goes first, which is where `sealing.add_seal` looks for an earlier one."""
-        rows = self.rows
-        for row in [rows.pop(rows.index(min(rows)))] if (are_many := len(rows) >= LEAST_SEALS) else rows:
-            seal = self.record_of(row)
+        *columns, people = self._columns
+        numbers, elapsed = columns[0], columns[FIELDS.index("elapsed")]
+        are_many = len(numbers) >= LEAST_SEALS
+        for place in [numbers.index(min(numbers))] if are_many else range(len(numbers)):
+            seal = self.record_of(columns, place)
             force_setattr(seal, "digest", digest_of(seal))
             entry.seals.append(seal)
-            entry.contributors.append(row[-1])
+            entry.contributors.append(people[place])
         if are_many:
-            *columns, people = map(list, zip(*rows, strict=True))
-            numbers, elapsed = columns[0], columns[FIELDS.index("elapsed")]
+            for column in self._columns:
+                del column[place]
             entry.alike[len(entry.seals) - 1] = Alike(numbers, elapsed, self._encoded(columns), people)
 
     def _encoded(self, columns: list[list[Any]]) -> list[bytes]:
         blank = replace(self.draft, **_GAPS)
-        hashed, whole = (
-            each.replace(b"%", b"%%").replace(_GAP, b"%b") for each in (digested(blank), _encode(blank))
-        )
-        *firsts, last = (list(map(_encode, column)) for column in columns)
-        digests = [hashlib.sha256(hashed % row).digest() for row in zip(*firsts, last, strict=True)]
-        return [whole % row for row in zip(*firsts, map(_encode, digests), last, strict=True)]
+        digests = [hashlib.sha256(data).digest() for data in _filled(digested(blank), columns)]
+        return _filled(_encode(blank), [*columns[:-1], digests, columns[-1]])
+
+
+def _filled(blank: bytes, columns: list[list[Any]]) -> list[bytes]:
+    """Each row is encoded as one array of the blank's pieces and its own fields, whose head is cut off."""
+    *pieces, last = (repeat(Raw(piece)) for piece in blank.split(_GAP))
+    rows = zip(*chain.from_iterable(zip(pieces, columns, strict=True)), last, strict=False)
+    return [data[_HEAD_BYTES:] for data in map(_encode, rows)]
