@@ -5,6 +5,7 @@ import pytest
 from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Invalid
 from tallyhouse.gateway.presence.leases import Cause
+from tallyhouse.gateway.seating import news
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.tending import Tending
@@ -377,3 +378,22 @@ def test_a_seats_worker_is_awaited_when_its_other_worker_leaves_the_same_gateway
     assert bench.labels() == {"unknown": 1}
     bench.run(0.7)
     assert bench.labels() == {"silent": 1}
+
+
+def test_a_wide_round_that_hears_of_a_death_late_does_not_date_it_by_anothers(monkeypatch):
+    for name, value in ("WIDE_SEATS", 1), ("WIDE_HOLDS", 1), ("GATHER_WORKER_S", 1), ("GATHER_S", 0.6):
+        monkeypatch.setattr(news, name, value)
+    monkeypatch.setattr(news.News, "_search_near", lambda *_: None)
+    bench = Bench(fanout=2, floor=0.5, attempts=1, patience=3)
+    workers = bench.hire("a" * 12)
+    bench.submit()
+    bench.run(0.3)
+    next(worker for worker in workers if worker.tasks).freeze()
+    bench.run(1.1)
+    next(worker for worker in workers if not worker.tasks).freeze()
+    bench.run(0.8)
+    assert bench.labels() == {"running": 2}
+    bench.run(0.8)
+    assert bench.labels() == {"running": 1, "unknown": 1}
+    bench.run(0.4)
+    assert bench.labels() == {"running": 1, "silent": 1}

@@ -184,6 +184,13 @@ class Leases:
         """`Roster.able`, as of the last review."""
         return self._able[: self._roster.top]
 
+    def last_frame(self, leases: bytes) -> float:
+        """As `silent_since`, of these open leases that are not live."""
+        connections = connections_of(np.frombuffer(leases, "i8"))
+        heard, reached_at = self._roster.detector.heard.take(connections), self.reached_at.take(connections)
+        latest: float = max(self.excuse_until - GATEWAY_SILENT_S, *heard.tolist(), *reached_at.tolist())
+        return latest
+
     def movers(self, now: float) -> list[Mover]:
         """Those that lately left through the cluster's doing. A slow gateway may not have listed them yet."""
         parties = [party for _, party in self._absentees[Cause.EXCUSED]]

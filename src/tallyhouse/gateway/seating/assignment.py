@@ -147,6 +147,7 @@ class Assignment(Struct, eq=False, gc=False):
     _offers: dict[int, _Offers] = {}  # by attempt
     _absences: Absences = {}  # of leases that have closed
     _ended: Bitmap = 0  # see `RoundSeats`
+    _has_undated: bool = False  # a silent worker of it has been sent away, and its last frame forgotten
     _may_repeat: bool = False  # some worker may have several holds
     _packed_zones: dict[str, bytes] | None = None
 
@@ -322,6 +323,7 @@ class Assignment(Struct, eq=False, gc=False):
         if unheard and self._may_repeat:
             others = bitmaps.union((self._ended, *self._absences.values(), *map(unpack, missed.values())))
             also_silent = pack(others & bitmaps.union(map(unpack, unheard.values())))
+        is_dated = self.is_wide and self.awaited and not self._has_undated  # its losses may be old news
         return RoundSeats(
             key=self.key,
             fills=self.fills,
@@ -343,6 +345,7 @@ class Assignment(Struct, eq=False, gc=False):
             versatile=self._versatile(self.panel, roster) if self.panel else b"",
             ended=pack(self._ended),
             also_silent=also_silent,
+            silent_since=leases.last_frame(self.awaited) - zero if is_dated else math.inf,
         )
 
     def _forget_absences(self, running: Bitmap, now: float) -> None:
@@ -403,6 +406,8 @@ class Assignment(Struct, eq=False, gc=False):
         elif cause in GRACED or is_own:
             when = since, cause is Cause.EXCUSED, cause is Cause.SILENCE
             self._absences[when] = self._absences.get(when, 0) | seats
+        else:
+            self._has_undated = True
         if drains:
             offers.drained |= seats
         if had_seat:

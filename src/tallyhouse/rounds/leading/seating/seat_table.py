@@ -285,8 +285,9 @@ class SeatTable:
             waits.await_closed(closed if absence.was_silent else seats & ~settled, absence.since)
         if report.also_silent:
             silenced |= lost & unpack(report.also_silent)
-        if silenced and witness.silent_since > witness.hearing.ran_out(waits.patience, clock):
-            waits.await_silent(silenced, witness.silent_since)
+        since, patience = min(witness.silent_since, report.silent_since), waits.patience
+        if silenced and (awaits_by_name(patience) or since > witness.hearing.ran_out(patience, clock)):
+            waits.await_silent(silenced, since)
             share.silenced |= silenced & ~held
             for progress in report.progress:
                 self._unacknowledged |= silenced & unpack(progress.unheard) & self.attempts.reached
