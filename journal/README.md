@@ -31,7 +31,8 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Silent, or never offered](silent-or-unoffered.md) | The log kept a bit for each seat that had been offered. | No: replaced by [seats as state](seats-as-state.md) |
 | [Seats as state](seats-as-state.md) | Gateways report whole sets of seats, and one pure function derives each label. | The design does. [Facts about seats](facts-about-seats.md) replaced its evidence and its count of attempts |
 | [Facts about seats](facts-about-seats.md) | Workers acknowledge tasks and attempts have numbers. A seat needs a worker unless one is known to have taken it. | The facts do. [Patience](patience.md) replaced its graces |
-| [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear. | Yes |
+| [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear, and outlives a leader. | Yes |
+| [A process's own stalls](stalls.md) | One record of them in each gateway, replica and front. | Yes |
 | [Partial partitions](partial-partitions.md) | A leader reaches a gateway through a follower when the direct link is cut. | The routes do. Its rules for a lost gateway's seats were [replaced](facts-about-seats.md) |
 | [Late work](late-work.md) | It waits in the gateway, behind fresh work. | Yes |
 | [Who is silent](detector.md) | A learned margin and a rule for crowds. A fixed timeout was built, and [made more mistakes](detectors.png) under loss. | Yes |

@@ -58,7 +58,7 @@ A round that only awaits workers is looked at 5 times a second, and not 50, or a
 
 | Question | Chosen | Why not the other |
 | --- | --- | --- |
-| A last frame for each seat, or one for each gateway? | The latest on the gateway | It errs long by under a second, only while others fall silent too. One for each seat means a set for each death in a wave. |
+| A last frame for each seat, or one for each gateway? | The latest on the gateway, or [in a wide round](#a-wide-rounds-dead) | It errs long by under a second, only while others fall silent too. One for each seat means a set for each death in a wave. |
 | Does a lost gateway stop the clock? | It holds the end of every wait for a grace | A stop would lengthen the lost gateway's own waits, and 0.2 s would become 0.4 s or more. |
 | Does loss of packets stop it for 2 s rounds? | No | A busy fleet is heard late too, and a death wave would then wait for the dead. |
 | Does a worker with no seat get patience? | Yes, [by name](#workers-with-no-seat) | Without it, a judge that holds the GIL for one input loses its waiting seat in the next. |
@@ -207,3 +207,17 @@ the worker moves, and is given its seat again before its new gateway is told. Th
 But two drills with 20 and 30% errors had no such pair among 780,000 tasks, so the cause is not shown. Any further report is a fault.
 
 **The live count was low** in `starved.toml`. [Its journal](live-count.md#two-late-findings) has that.
+
+## A seat's other worker
+
+A sweep of the simulator found a round `complete` without a worker that had been silent for 0.8 s, with a patience of 2 s. Its seat had had an earlier worker at the same gateway, behind a relay that lagged.
+A gateway reports sets of seats, so that absence was taken to explain the seat's loss. The same hid a silent worker behind its stand-in's drain, and dropped a worker's absence while its stand-in ran.
+A report now names the seats that also have a silent worker, and an absence ends only when its own worker is back.
+
+Two more waits ended early, each with an honest status. A failed seat that the floor needed did not await a missing worker by name. And a job's only attempt was written off while a split might hide its worker.
+
+## A wide round's dead
+
+In `wide-fleet.toml`, seats were unknown 2.2 to 2.5 s after their workers had died, with a patience of 0.2 s. A wide round hears of a loss up to a second late, and dated it by its gateway's latest death,
+which in such a fleet is always recent. Reconnecting workers then held the clock. A wide round's report now has the latest last frame of its own silent workers, which is one number and no set.
+That cause was read from the drill's log, and only a story has shown the cure.

@@ -190,7 +190,10 @@ def _other_reasons_to_wait(seen, plan):
         if seen.calm(trouble.start, trouble.end):
             reasons += unsettled_by(trouble, plan.patience_s)
         else:
-            reasons.append((trouble.start, trouble.end + (RECOVERY_S if trouble.overload else WAY_BACK_S)))
+            end = trouble.end + (RECOVERY_S if trouble.overload else WAY_BACK_S)
+            for began, ended in seen.blackouts:  # their time to return runs only while they can be heard
+                end += (ended - began) * (trouble.undone_at < ended and began < end)
+            reasons.append((trouble.start, end))
     return reasons
 
 
