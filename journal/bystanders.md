@@ -81,7 +81,7 @@ three unknown seats of 2,000 raise its quorum by three results, which come withi
 | A seat in doubt recalled everyone for 0.3 s | It asks for one poll, and a wide round with few such seats asks for none. |
 | Inputs that wait for slots recalled everyone | Shards with backlogs for the same workers divide the gateways into cells, by weight. |
 | The leader's loops over sessions | Those that owe no report are summed once a poll. |
-| Beats on the links themselves | None to a bystander between polls. With over six nodes, a front with no calls gets 5 a second and not 25. |
+| Beats on the links themselves | None to a bystander between polls. A front with no calls, on a node of bystanders, gets 5 a second and not 25. |
 
 **Cells of nodes were not built.** They would tie jobs and workers to three or five nodes, so that a rare tag or an idle cell would need a way across. These cells are only
 a shard's choice of where to deal, and any shard may still use any worker.

@@ -40,6 +40,7 @@ class App:
         self.jam = ""  # why no entry can be committed now, if disks are the cause
         # For how long after it was last heard a link had no reason to speak. If infinite, it needs no beat.
         self.leeway_s: Callable[[Link], float] = lambda link: 0.0
+        self.idle_nodes: set[str] = set()  # all of whose gateways are bystanders that answer their polls
         self._logging: set[asyncio.Future[Any]] = set()
 
     @property

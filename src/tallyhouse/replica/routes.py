@@ -64,6 +64,7 @@ class Routes:
 
     def __init__(self, replica: Replica, shard: Shard) -> None:
         self._replica, self._shard = replica, shard
+        self.idle_nodes: set[str] = set()  # see `App`
         self._direct: dict[Name, Link] = {}
         self._reach: dict[Link, list[Name]] = {}  # by the link from each other replica
         self._routes: dict[Name, _Route] = {}
@@ -114,6 +115,7 @@ class Routes:
         """Call every beat while leading."""
         awaited = self._shard.machine.open or leader.sessions.takeover_ends
         now, usual_s = monotonic(), QUIET_S if awaited else IDLE_QUIET_S
+        self._find_idle_nodes(leader, self._shard.clock.read(now))
         for name, route in self._routes.items():
             forwarded = route.via is not self._direct.get(name)
             if leader.sessions[name].is_resting and not (forwarded or self._is_probed(name, now)):
@@ -152,6 +154,16 @@ class Routes:
         heard = (link.heard > lately for link in self._replica.links if link.greeting.node == node)
         witnesses = sum(now - at >= ANSWER_S for at in probing.witnesses)
         return self._make_majority(witnesses) and node != self._replica.config.name and not any(heard)
+
+    def _find_idle_nodes(self, leader: Leader, clock: float) -> None:
+        """Any other's front must be heard often, or a gateway that stalls would seem gone with its node."""
+        self.idle_nodes.clear()
+        if leader.sessions.bystanders.are_allowed:
+            sessions = [leader.sessions[name] for name in self._routes]
+            awaited = {
+                each.name[1] for each in sessions if not each.is_bystander or each.silent_s(clock) > QUIET_S
+            }
+            self.idle_nodes |= {node for _, node in self._routes} - awaited
 
     def _hear(self, name: Name, via: Link, message: Update | Report | Probe | IndirectProbe) -> None:
         now, route = monotonic(), self._routes.get(name)

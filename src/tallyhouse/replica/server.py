@@ -27,8 +27,7 @@ from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, lis
 
 HAND_OVER_S = 3.0
 UNHEARD_S = 0.35  # a link that carries nothing our way for this long is told that it reaches no leader
-FEW_NODES = 6
-CALLED_S = 2.0
+CALLED_S = 2.0  # since its last call, after which no reader waits behind a front
 _RAFT = frozenset(get_args(Message))
 
 log = logging.getLogger(__name__)
@@ -50,6 +49,7 @@ class Server(Handler):
         self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
+        self._rested: set[Link] = set()  # that were last told so
         self._called_at: dict[Link, float] = {}
         self._listened_s: dict[Link, float] = {}  # in vain, as leader, leaving out its own stalls
         nodes, service = self.mesh.view.groups[group], self.app.service
@@ -99,6 +99,7 @@ class Server(Handler):
     def closed(self, link: Link) -> None:
         self.links.discard(link)
         self._unheard.discard(link)
+        self._rested.discard(link)
         self._called_at.pop(link, None)
         if link.greeting.role == "replica":
             self.host.disconnected(link.greeting.node)
@@ -221,8 +222,11 @@ class Server(Handler):
     def _is_due(self, link: Link, period_s: float, now: float) -> bool:
         """Readers wait behind a front, so it must miss a shard's leader quickly. Others need not."""
         role = link.greeting.role
-        if role == "front" and self.group != CATALOG and not self._rests_for(link):
-            return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
+        if role == "front" and self.group != CATALOG:
+            if self._rests_for(link) != (link in self._rested):
+                return True
+            if link not in self._rested:
+                return now - link.sent > LEAD_BEAT_S / 2 or now - link.heard > ECHO_S or link in self._unheard
         if role not in ("gateway", "front"):
             return False
         leeway_s = self.app.leeway_s(link)
@@ -230,9 +234,9 @@ class Server(Handler):
         return changed or (leeway_s < inf and now - link.sent > IDLE_BEAT_S - period_s / 2)
 
     def _rests_for(self, link: Link) -> bool:
-        """In a large cluster, a front that has made no call of late has no reader waiting on this group."""
-        is_large = len(self.mesh.view.nodes) > FEW_NODES and link.greeting.role == "front"
-        is_idle = is_large and not link.has_calls and self._called_at.get(link, -inf) < monotonic() - CALLED_S
+        """Nothing waits on a front with no calls, whose node has no stake in the shard."""
+        is_idle = link.greeting.node in self.app.idle_nodes and link.greeting.role == "front"
+        is_idle = is_idle and not link.has_calls and self._called_at.get(link, -inf) < monotonic() - CALLED_S
         return self._told_resting or (is_idle and self._told is not None)
 
     def _tell(self, link: Link) -> None:
@@ -240,9 +244,9 @@ class Server(Handler):
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
             hears = self._hears(link)
             (self._unheard.discard if hears else self._unheard.add)(link)
-            link.send(
-                Lead(self._told or 0, self._told is not None and hears, self._rests_for(link), self.app.jam)
-            )
+            rests = self._rests_for(link)
+            (self._rested.add if rests else self._rested.discard)(link)
+            link.send(Lead(self._told or 0, self._told is not None and hears, rests, self.app.jam))
 
 
 def _refusal_of(greeting: Greeting, view: View) -> Unauthorized | None:

@@ -141,7 +141,7 @@ class ShardApp(App):
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
-        self.leeway_s = self._routes.leeway_s
+        self.leeway_s, self.idle_nodes = self._routes.leeway_s, self._routes.idle_nodes
         self._demand: Demand | None = None
         self._crowding = Crowding()
         self._starvation, self._strain = Starvation(), Strain()

@@ -42,7 +42,6 @@ AS_IF_LARGE = (
     (bystanders, "POLLED_PER_S", 1),
     (cells, "LEAST_WORKERS", 1),
     (cells, "LEAST_NODES", 1),
-    (replica_server, "FEW_NODES", 0),
     (gateways, "STAKE_S", 0.1),
     (gateways, "SMALL_CLUSTER", 2),
     (homes, "LEAST_WORKERS", 8),

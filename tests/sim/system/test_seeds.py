@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tallyhouse.replica.server import Server
 from tallyhouse.rounds.leading.pace import Pacer
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.leading.seating import offers
@@ -78,6 +79,7 @@ def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
 
     watch(offers, "home", "homes", lambda _, gateways: bool(gateways))
     watch(Session, "stand_by", "bystanders", lambda *_: True)
+    watch(Server, "_rests_for", "idle fronts", lambda server, rests: rests and not server._told_resting)
     watch(Pacer, "proposed", "ticks", lambda pacer, _: pacer.tick is not None)
     crowd = WORKLOADS["crowd"]._replace(
         workers=(64,),
@@ -88,7 +90,7 @@ def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
         nodes=("abc",),
     )
     simulate(3, workload=crowd, only=["duplicates"])  # every fourth seed's shards act as if busy
-    assert used == {"homes", "bystanders", "ticks"}
+    assert used == {"homes", "bystanders", "idle fronts", "ticks"}
 
 
 def test_every_fifth_seed_has_inputs_wait_on_disk(monkeypatch):
