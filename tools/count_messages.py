@@ -193,9 +193,10 @@ class Cluster:
         return data
 
 
-def measure(sizes: tuple[int, ...], relayed: bool, deaths: float, queued: str | None) -> list[Cluster]:
-    """All run in step, so that they share the host's caches and its noise."""
-    clusters = [Cluster(nodes, relayed, queued) for nodes in sizes]
+def measure(sizes: tuple[int, ...], relayed: bool, deaths: float, queued: str | None) -> list[list[Cluster]]:
+    """All run in step, with copies of the small ones, so that all sizes find the host alike."""
+    copies = [[Cluster(nodes, relayed, queued) for _ in range(max(sizes) // nodes)] for nodes in sizes]
+    clusters = list(itertools.chain(*copies))
     for cluster in clusters:
         cluster.run(JOIN_S)
         cluster.create_jobs()
@@ -205,11 +206,12 @@ def measure(sizes: tuple[int, ...], relayed: bool, deaths: float, queued: str | 
     for _ in range(round(TIMED_S / STEP_S)):
         for cluster in clusters:
             cluster.run(STEP_S, deaths)
-    return clusters
+    return copies
 
 
-def describe(nodes: int, cluster: Cluster) -> list[str]:
-    counts, seals = cluster.counts, cluster.statuses.total()
+def describe(nodes: int, copies: list[Cluster]) -> list[str]:
+    cluster, seals = copies[0], copies[0].statuses.total()
+    counts = {name: sum(each.counts[name] for each in copies) / len(copies) for name in cluster.counts}
     each = {name: count / counts["results"] for name, count in counts.items()}
     return [
         str(nodes),
