@@ -94,3 +94,11 @@ Two shards a node halved that load, and the build had gained too. The fleet lagg
 
 104 of its violations were tasks that began early. The drill's fleet had read its clock before its sockets, which would cause just that, and is fixed.
 The other 15, and one on 497 machines, were seats still `unknown` 2.2 to 2.5 s after a lone worker's death. In most that I read, its relay had just stalled. They were not traced.
+
+## With polls and trays
+
+One 32-core host left these questions, since its fleet, relays and nodes share its cores and it has no network.
+
+1. Do nine nodes, whose leaders now only poll most gateways, keep every promise with 5,000 relays? It takes nine more machines for the fleet.
+2. What does the storm cost on three 8-core machines of its own? Five hold the fleet.
+3. Does every promise hold with the fleet on 100 machines? If so, does it on as near to 1,000 as can be had, when no node is starved?
