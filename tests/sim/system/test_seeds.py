@@ -79,6 +79,8 @@ def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
 
     watch(offers, "home", "homes", lambda _, gateways: bool(gateways))
     watch(Session, "stand_by", "bystanders", lambda *_: True)
+    monkeypatch.setattr("tallyhouse.wire.transport.link.Link.has_calls", False)  # all fronts have readers
+    monkeypatch.setattr("tallyhouse.replica.server.CALLED_S", 0)
     watch(Server, "_rests_for", "idle fronts", lambda server, rests: rests and not server._told_resting)
     watch(Pacer, "proposed", "ticks", lambda pacer, _: pacer.tick is not None)
     crowd = WORKLOADS["crowd"]._replace(
