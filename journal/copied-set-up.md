@@ -47,8 +47,8 @@ With another program on the same cores, Transformers went from 7.5 s to 30, and 
 **The code grew,** from 1,967 lines to about 2,780, where the aim was to shrink it. The program's own modules keep their own mechanism, since each process must check its own import of them.
 
 **Some refusals became warnings, or nothing.** No comparison sees native state: the trial gave `float32` after `jax.config.update` asked for 64 bits. So the code is still read for dropped calls.
-One is refused if it goes to a native function, or to a library with a change that cannot be copied. It is logged if its library shows no change. But native set-up behind several layers of Python,
-in a library that has other changes too, was refused before and is now missed. So is an assignment that native code keeps. The usual settings of PyTorch and JAX are therefore copied by name.
+One is refused if it goes to a native function, or to a library with a change that cannot be copied. It is logged if its library shows no change, or has native code:
+without that, `polars.Config.set_float_precision` and `torch.set_default_device` were missed in silence. An assignment that native code keeps was refused before, and is now missed. The usual settings of PyTorch and JAX are therefore copied by name.
 
 ## Wrong guesses
 

@@ -347,6 +347,11 @@ def test_what_no_copy_carries_is_refused_with_its_cure(profile, monkeypatch, wha
     [
         ("library.set_up(5)", "5", "`library.set_up(...)`"),
         ("kept = library.start(), library.set_up(1)\nlibrary.n = 5", "library.n", "`library._exporter`"),
+        (
+            "import pyarrow\nsys.modules['library.native'] = pyarrow.lib\nlibrary.set_up(5)",
+            "library.score()",
+            "`library.set_up(...)`",
+        ),
     ],
 )
 def test_what_may_be_set_up_and_is_not_copied_is_logged(gateway, profile, change, answer, said):

@@ -46,7 +46,7 @@ async def prepare(
         raise Invalid(f"{name} cannot start: {error}") from None
     if doubts:
         said = (
-            "the processes of %s get nothing from %s. If they need that, do it in a hook with "
+            "the processes of %s may get nothing from %s. If they need that, do it in a hook with "
             "@worker.on_start(per_process=True)"
         )
         warn(said, name, ", or from ".join(doubts))

@@ -48,6 +48,8 @@ def of_libraries(reach: Reach) -> list[tuple[Any, ...]]:
             (_set_cudnn, torch, name, getattr(cudnn, name))
             for name in ("enabled", "benchmark", "deterministic")
         ]
+        if (device := torch.empty(0).device).type != "cpu":
+            found.append((torch.set_default_device, device))
         if mode := torch.get_deterministic_debug_mode():
             found.append((torch.set_deterministic_debug_mode, mode))
     if "jax" in reach.packages and (jax := sys.modules.get("jax")):

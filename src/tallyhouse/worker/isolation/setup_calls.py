@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
 from functools import partial
+from importlib.machinery import EXTENSION_SUFFIXES
 from itertools import pairwise
 from traceback import walk_stack
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
@@ -73,7 +74,7 @@ def check(
                 f"made of {what}. Do that in a hook with @worker.on_start(per_process=True), or with "
                 "per_process=False if they do not need it"
             )
-        if call.package not in copied:
+        if call.package not in copied or (call.package in reach.packages and _has_native_code(call.package)):
             doubts.append(f"`{call.name}` ({call.where})")
     if reach.uses_hash and os.environ.get("PYTHONHASHSEED", "random") in ("", "random"):
         imports = [body for name in own.keys() & reach.modules for body in _body_of_module(own[name])]
@@ -100,6 +101,12 @@ def _is_native(function: Any) -> bool:
         and call.package == package_of(module_of(function))
         for call in calls
     )
+
+
+def _has_native_code(package: str) -> bool:
+    modules = (each for name, each in sys.modules.copy().items() if package_of(name) == package)
+    files = (inspect.getattr_static(each, "__file__", None) for each in modules)
+    return any(str(file).endswith(tuple(EXTENSION_SUFFIXES)) for file in files)
 
 
 def _bodies_running(own: Mapping[str, ModuleType]) -> Iterator[Body]:
