@@ -223,6 +223,15 @@ def test_a_load_far_beyond_what_has_been_carried_does_not_open_far_ahead():
     assert not cluster.control.is_strained
 
 
+def test_jobs_that_all_start_at_one_moment_stay_shed_between_their_bursts():
+    cluster = Cluster(100)
+    cluster.jobs = [spec(every=2.0)] * 400
+    for start in range(0, 40, 2):
+        cluster.due += [(job, start + AHEAD_S) for job in range(400)]
+        started, worst_s = cluster.run(2)
+        assert start < 10 or (worst_s < 2 and started.total() > 20)
+
+
 def test_a_disk_that_is_always_slow_sheds_nothing():
     control = Overload(Surroundings(lambda name: False), 0.0)
     for entry in range(1, 100):

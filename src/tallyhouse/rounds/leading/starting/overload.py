@@ -52,6 +52,7 @@ class Overload:
             surroundings.start_rate = math.inf
         self.lag = Lag(surroundings, self.is_on, unled_s)
         self._sealed = self._asked = surroundings.start_rate if self.is_on else 0.0  # seats a second
+        self._scheduled = 0.0  # the rate at which periodic rounds start
         self._carried = 0.0  # the rate of seals before this overload
         self._round_seats = ROUND_SEATS  # of the latest round
         self._room = self._paced = 0.0  # seats that the window has free, and that the pace allows
@@ -72,8 +73,8 @@ class Overload:
 
     @property
     def is_strained(self) -> bool:
-        """Whether it is overloaded, or may be, since far more has started than it is known to carry."""
-        return self.is_on or self._asked > PACE * self._sealed + SURGE
+        """Whether it is overloaded, or may be, since far more periodic work has begun than it has carried."""
+        return self.is_on or self._scheduled > PACE * self._sealed + SURGE
 
     @property
     def lag_s(self) -> float:
@@ -88,6 +89,7 @@ class Overload:
         self.lag.follow(waited_s, silent_s, elapsed_s)
         fading = math.exp(-elapsed_s / RECENT_S)
         self._sealed, self._asked = self._sealed * fading, self._asked * fading
+        self._scheduled *= fading
         if self.is_on and (self.lag.was_a_freeze or self._has_room_to_spare):
             self._turn_off()
         elif self.is_on or self.lag.has_lasted:
@@ -147,7 +149,10 @@ class Overload:
         seats = self._round_seats * rounds
         self._asked += seats / RECENT_S
         self._started_at[spec.priority] = self._looked
-        self._openings -= 0 if spec.every else rounds
+        if spec.every:
+            self._scheduled += seats / RECENT_S
+        else:
+            self._openings -= rounds
         if self.is_on:
             self._room, self._paced = self._room - seats, self._paced - seats
             most = self._kept.start_rate
@@ -192,7 +197,7 @@ class Overload:
 
     @property
     def _has_room_to_spare(self) -> bool:
-        return self._calm_s > CALM_S or (self._looked > self._held_at + RECENT_S and self.lag_s < TARGET_S)
+        return self._calm_s > CALM_S or (self._looked > self._held_at + CALM_S and self.lag_s < TARGET_S)
 
     def _turn_off(self) -> None:
         self._kept.start_rate = math.inf
