@@ -484,10 +484,11 @@ class ShardApp(App):
         strain = self._strain
         while True:
             await next_beat(STRAIN_S)
-            if self._follows_a_pressed_leader:
+            is_small = self.service.machine.open_specs.seats < SMALL_SEATS
+            if self._follows_a_pressed_leader or not (is_small or self.service.leader):
                 strain.measure()
             elif self.service.leader and not self.replica.host.slack_s:
-                if is_small := self.service.machine.open_specs.seats < SMALL_SEATS:
+                if is_small:
                     strain.measure()
                 self._surroundings.stretch = strain.stretch if is_small else 1.0
 
