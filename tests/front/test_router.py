@@ -11,6 +11,7 @@ from tallyhouse.cluster.mesh import UNLED_S, Mesh
 from tallyhouse.errors import NotLeader, Unavailable
 from tallyhouse.front.router import Router
 from tallyhouse.wire.calls import DescribeJob, ReadSeals
+from tallyhouse.wire.mesh import Lead
 
 
 class Elections:
@@ -52,13 +53,20 @@ class SlowLeader:
         return await self.answer.wait()
 
 
-@pytest.mark.parametrize(("silent_s", "is_answered"), [(0.45, True), (0.55, False)])
-def test_a_call_stays_with_a_silent_leader_until_its_client_must_be_told(monkeypatch, silent_s, is_answered):
+@pytest.mark.parametrize(
+    ("strain_s", "silent_s", "is_answered"),
+    [(0, 0.45, True), (0, 0.55, False), (0.4, 0.85, True), (0.4, 0.95, False)],
+)
+def test_a_call_stays_with_a_silent_leader_until_its_client_must_be_told(
+    monkeypatch, strain_s, silent_s, is_answered
+):
     async def run():
         mesh, leader = Mesh(mock.Mock(), "front"), SlowLeader()
-        mesh._leaders[1], now = (1, leader), leader.heard
+        now = leader.sent = leader.heard
         for module in ("cluster.mesh", "front.router"):
             monkeypatch.setattr(f"tallyhouse.{module}.monotonic", lambda: now)
+        mesh.notice(leader, Lead(1, True, strain_s=strain_s))
+        assert mesh.asked_s == strain_s
         poll = asyncio.create_task(Router(mesh).leader(1, ReadSeals(job=1, after=0, wait=30)))
         await asyncio.sleep(0)
         now += silent_s

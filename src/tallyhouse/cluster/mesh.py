@@ -87,6 +87,7 @@ class Mesh(Handler):
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
         self._jams: dict[Link, str] = {}  # as each replica last said
+        self._strains: dict[Link, float] = {}  # likewise
         self._complained_at: dict[str, float] = {}  # by node
         self._calls: dict[Link, set[asyncio.Timeout]] = {}
         self._resting: set[int] = set()  # the groups whose leaders last said so
@@ -152,6 +153,13 @@ class Mesh(Handler):
         _, link = self._leaders.get(group, (0, None))
         return link if link and monotonic() - link.heard < self._silent_s(link) else None
 
+    @property
+    def asked_s(self) -> float:
+        """How much longer others should wait for this process: it keeps stalling, or a shard is strained."""
+        return max(
+            [self.stalls.asked_s, *(self._strains.get(link, 0.0) for _, link in self._leaders.values())]
+        )
+
     def is_led(self) -> bool:
         """Whether any group's leader is in touch, if only through a follower."""
         now, links = monotonic(), (link for _, link in self._leaders.values())
@@ -188,6 +196,7 @@ class Mesh(Handler):
         group = link.greeting.group
         del self.links[group, link.greeting.to]
         self._jams.pop(link, None)
+        self._strains.pop(link, None)
         self._polling.discard(link)
         self._depose(group, link)
         self.on_closed(group, link)
@@ -197,7 +206,7 @@ class Mesh(Handler):
     ) -> None:
         group = link.greeting.group
         if isinstance(message, Lead):
-            self._jams[link] = message.jam
+            self._jams[link], self._strains[link] = message.jam, message.strain_s
             if message.term and monotonic() - link.sent > ECHO_S:
                 link.beat()
         if isinstance(message, NewView):
@@ -282,7 +291,8 @@ class Mesh(Handler):
     def _silent_s(self, link: Link) -> float:
         group = link.greeting.group
         idle = self._role == "gateway" or group == CATALOG or group in self._resting
-        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + self.stalls.extra_s + self._leeway_s(link)
+        extra_s = max(self.stalls.extra_s, 0.0 if idle else self._strains.get(link, 0.0))
+        return (IDLE_SILENT_S if idle else LEAD_SILENT_S) + extra_s + self._leeway_s(link)
 
     def _leeway_s(self, link: Link) -> float:
         return LONGEST_POLL_S if link in self._polling else 0.0

@@ -83,15 +83,16 @@ class Clients(Handler):
                 if now - swept >= IDLE_BEAT_S - BUSY_BEAT_S:
                     swept, links = now, self._links
                 self._cut_stuck(links, now)
+                asked_s = self._front.mesh.asked_s
                 for link in links:  # even one that just took its calls away, or it would doubt us for long
                     if link not in self._unread:
-                        self._beat(link, now)
+                        self._beat(link, asked_s, now)
         finally:
             for link in list(self._links):
                 link.close(Unavailable(f"node {self._front.config.name} is stopping"))
 
-    def _beat(self, link: Link, now: float) -> None:
-        if link in self._following and (asked_s := self._front.mesh.stalls.asked_s):
+    def _beat(self, link: Link, asked_s: float, now: float) -> None:
+        if asked_s and link in self._following:
             link.send(Stalling(asked_s))
         elif now - link.sent > BUSY_BEAT_S / 2:
             link.beat()

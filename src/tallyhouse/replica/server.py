@@ -45,7 +45,7 @@ class Server(Handler):
             ReplicaCall | OnBehalf | ToLeader | self.app.calls,
         )
         self._told: int | None = None
-        self._told_resting = False
+        self._told_resting, self._told_strain_s = False, 0.0
         self._beats = Beats()
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
@@ -195,8 +195,10 @@ class Server(Handler):
         if term != self._told:
             log.info("following" if term is None else f"leading in term {term}")
             self._listening_since = monotonic()
-        if (term, is_resting, jam) != (self._told, self._told_resting, self.app.jam):
-            self._told, self._told_resting = term, is_resting
+        # A front's wait and its client's can add up, so each gets half.
+        news = term, is_resting, 0.0 if term is None else round(self.app.service.strain_s() / 2, 1)
+        if news != (self._told, self._told_resting, self._told_strain_s) or jam != self.app.jam:
+            self._told, self._told_resting, self._told_strain_s = news
             self.app.note_jam(jam)
             for link in self.links:
                 self._tell(link)
@@ -207,7 +209,7 @@ class Server(Handler):
 
     @property
     def _unheard_s(self) -> float:
-        return UNHEARD_S + self.mesh.stalls.extra_s
+        return UNHEARD_S + max(self.mesh.stalls.extra_s, self._told_strain_s)
 
     def _note_silences(self, since: float, listened_s: float) -> None:
         """They add up across stalls. A gateway keeps its workers while any leader claims to hear it."""
@@ -244,9 +246,9 @@ class Server(Handler):
         if role in ("gateway", "front") or (role, index) == ("watcher", 0):  # a shard's watch makes no calls
             hears = self._hears(link)
             (self._unheard.discard if hears else self._unheard.add)(link)
-            rests = self._rests_for(link)
+            rests, leads = self._rests_for(link), self._told is not None and hears
             (self._rested.add if rests else self._rested.discard)(link)
-            link.send(Lead(self._told or 0, self._told is not None and hears, rests, self.app.jam))
+            link.send(Lead(self._told or 0, leads, rests, self.app.jam, self._told_strain_s))
 
 
 def _refusal_of(greeting: Greeting, view: View) -> Unauthorized | None:

@@ -186,7 +186,7 @@ class DescribeCluster(Call, kw_only=True):
 
 
 class Stalling(Struct, tag=True, array_like=True):
-    """From a front that keeps stalling, in place of a beat: see patience.py."""
+    """In place of a beat, from a front that keeps stalling or has a strained shard: see patience.py."""
 
     seconds: float  # by which a client should wait longer before it moves its calls
 
