@@ -10,6 +10,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse import limits
 from tallyhouse.backup.survey import survey
+from tallyhouse.cluster.lines import FLOOD_INPUTS
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.replicated.spooling.spools import MOST_TERMS
 from tests.operations.helpers import run
@@ -83,9 +84,9 @@ def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(
     async def flood():
         async with th.aio.connect(shared.profile(), timeout=None) as client:
             job = await client.job(flooded.name)
-            outcomes, before = [], -1
+            outcomes, before = [], -FLOOD_INPUTS
             while (submitted := (await job.info()).submitted) <= limits.QUEUED_INPUTS:
-                assert submitted > before
+                assert submitted >= before + FLOOD_INPUTS  # fewer are no flood, however slow the host
                 before = submitted
                 wave = map(job.submit, range(16_000))  # over what a node holds at once
                 outcomes += await asyncio.gather(*wave, return_exceptions=True)
