@@ -44,7 +44,7 @@ from tallyhouse.rounds.leading.shelf import Shelf
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import UNDECIDED, Round
-from tallyhouse.timers import grace_s
+from tallyhouse.timers import awaits_by_name, grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import QUIET_SEATS, FillSeats, Terms, job_of
@@ -133,8 +133,8 @@ class Offers:
         spec = open_round.round.spec
         if not unmet or labels.fresh.bit_count() >= spec.floor_count:
             return False
-        missing = self.sessions.missing(open_round.need, spec.patience_s)
-        return missing is None or bool(missing or self._unseated(open_round).absentees)
+        is_named = awaits_by_name(spec.patience_s) and self.roll_call.has_spare(open_round, labels)
+        return is_named or bool(self._unseated(open_round).absentees)
 
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout

@@ -59,6 +59,11 @@ class RollCall:
             unoffered=labels.unoffered & ~kept,
         )
 
+    def has_spare(self, seating: Seating, labels: Labels) -> bool:
+        """Whether the roll may have a worker that no owed seat needs."""
+        unanswered = self._unanswered(seating)
+        return unanswered is None or len(unanswered) > labels.owed.bit_count()
+
     def free_workers(self, open_round: OpenRound) -> None:
         """Tell gateways of seats that were given out twice, and are answered. The loser can take another."""
         key, table = open_round.round.key, open_round.seats
