@@ -52,9 +52,7 @@ class Follower:
             self._goal = min(self._goal, message.commit)
         self._sent_at, self.slack_s, self.starved_s = message.sent_at, message.slack_s, message.starved_s
         self._rewind_to, self.may_wait = None, message.may_wait
-        self._reply_due |= not (
-            message.entries or message.is_filler
-        )  # entries are answered when they are synced
+        self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:
             return
         if log.has(message.prev_index, message.prev_term):

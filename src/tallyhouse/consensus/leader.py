@@ -132,8 +132,10 @@ class Leader:
         if now >= self._reserves.call_at or self._successor:
             self._reserves.call_up()
         # A new leader's first proposal is slow, and those who wait for it must first hear that it leads.
-        if not is_new and self._may_propose():
-            self._propose(now)
+        if not is_new and self._may_propose() and (data := self._machine.service.propose(now)) is not None:
+            self._log.append(Entry(self._term, data))
+            self._proposed = self._log.last
+            self._reserves.proposed(self._log.size_bytes(self._proposed - 1, self._proposed), now)
         self.contact_at = max(self.contact_at, self._quorum_value(_contact_at, now))
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
@@ -150,16 +152,6 @@ class Leader:
         present = [peer for peer in peers if peer.heard_at > heard_at - self._tuning.quorum_s]
         is_starved = any(peer.cramped == SHORT_OF_CPU for peer in present if peer.heard_at == heard_at)
         return is_starved and len(present) < self.membership.quorum
-
-    def _propose(self, now: float) -> None:
-        service = self._machine.service
-        is_expected = self._reserves.is_on_pace(now) and now >= service.wake_at()
-        if (data := service.propose(now)) is not None:
-            self._log.append(Entry(self._term, data))
-            self._proposed = self._log.last
-            self._reserves.proposed(self._log.size_bytes(self._proposed - 1, self._proposed), now)
-        elif is_expected:
-            self.replication.fill_in(now - self.contact_at, now)
 
     def _rest_or_wake(self, now: float) -> None:
         if self._machine.applied < self._log.last or self._successor or self._placement.retiring:

@@ -349,7 +349,7 @@ class Member:
             follower.append(message, now - self._started_at)
             if now < follower.entries_at + self._tuning.paced_overdue_s:
                 follower.overdue_at = now + self._tuning.paced_overdue_s
-            if message.entries or message.is_filler:
+            if message.entries:
                 follower.entries_at = now
         elif isinstance(message, Chunk):
             if reply := follower.chunk(message):

@@ -37,7 +37,6 @@ class Append(_Message, frozen=True, tag="raft.append"):
     slack_s: float = 0.0  # how much later than usual the next beat may come
     starved_s: float = 0.0  # and later still, as the leader keeps stalling: see stalls.py
     may_wait: bool = False  # the follower need not sync at once: see reserves.py
-    is_filler: bool = False  # a beat that keeps the pace in place of an entry, and needs no reply
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):

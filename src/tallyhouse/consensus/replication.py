@@ -12,8 +12,6 @@ from tallyhouse.consensus.transfer import Outgoing
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.periods import next_multiple
 
-FILLER_SHARE = 0.7  # of the time between beats, within which of the next one a filler may take its place
-
 
 @dataclass
 class Peer:
@@ -128,24 +126,10 @@ class Replication:
         else:
             log.hold()
 
-    def fill_in(self, contact_age: float, now: float) -> None:
-        """For followers that expect an entry about now, and would miss their leader before its next beat."""
-        for node, peer in self.peers.items():
-            if 0 < peer.beat_at - now < FILLER_SHARE * self._tuning.beat_s:
-                self._append(node, peer, [], contact_age, now, is_filler=True)
-
-    def _append(
-        self,
-        node: str,
-        peer: Peer,
-        entries: list[Entry],
-        contact_age: float,
-        now: float,
-        is_filler: bool = False,
-    ) -> None:
+    def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        leniency = self.slack_s, self.starved_s, peer.is_reserve, is_filler
+        leniency = self.slack_s, self.starved_s, peer.is_reserve
         message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *leniency)
         self._output.sends.append((node, message))
         peer.sent += len(entries)

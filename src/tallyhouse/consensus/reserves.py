@@ -28,17 +28,14 @@ class Reserves:
         self._usual_s, self._is_paced = 0.0, False
         self._proposed_at = self._committed_at = -math.inf
 
-    def is_on_pace(self, now: float) -> bool:
-        return now - self._committed_at < self._tuning.paced_s
-
     def proposed(self, size_bytes: int, now: float) -> None:
         """If entries are rare there is little to save, and if one follows another at once, speed matters."""
         tuning, self._proposed_at = self._tuning, now
-        self._is_paced = tuning.reserve_pause_s < now - self._committed_at and self.is_on_pace(now)
+        self._is_paced = tuning.reserve_pause_s < now - self._committed_at < tuning.reserve_s / 2
         for peer in self._spare:
             peer.is_reserve = self._is_paced
             peer.ration_bytes = CATCH_UP_TIMES * size_bytes + tuning.chunk_bytes
-            peer.rationed_until = now + tuning.paced_s if self._is_paced else -math.inf
+            peer.rationed_until = now + tuning.reserve_s / 2 if self._is_paced else -math.inf
         if self._is_paced and self._spare:
             self.call_at = now + SLOW_TIMES * self._usual_s + tuning.call_up_s
 

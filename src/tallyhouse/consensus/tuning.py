@@ -47,8 +47,7 @@ class Tuning:
     apply_gap_s: float = 0.14  # on a follower, while it hears its leader
     reserve_s: float = 0.14  # for which a reserve may leave entries unsynced: see reserves.py,
     reserve_entries: int = 12  # unless they are this many, or fill a batch
-    reserve_pause_s: float = 0.003  # from a commit to the next entry, without which no follower is a reserve,
-    paced_s: float = 0.08  # nor after more than this
+    reserve_pause_s: float = 0.003  # from a commit to the next entry, without which no follower is a reserve
     call_up_s: float = 0.001  # added to the time after which a commit is slow
     snapshot_bytes: int = 128 * MIB
     settle_s: float = 3.0  # after a term ends, in which a routine snapshot would slow the failover

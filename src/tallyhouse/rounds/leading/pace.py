@@ -31,7 +31,6 @@ BULK_BYTES = 512 << 10  # of values or inputs. They cost more than their entry, 
 BULK_S = 0.1  # and for this long
 BULK_PACE_S = 0.004  # entries are this close
 OVERLAPS = 50  # periods in a deadline, past which a start that is a tick late costs its round nothing
-LULL_TICKS = 4  # that every job must be able to afford, or none is passed over: see lulls.py
 FIRST_S = 0.3  # of a term, in which rounds and calls are late already,
 FIRST_PACE_S = 0.006  # so entries are at most this far apart
 LEISURELY_S = 3.0  # that each round has taken, of those sealed in as long,
@@ -47,7 +46,6 @@ class Pacer:
     def __init__(self, machine: Machine, surroundings: Surroundings, clock: float) -> None:
         self.next_entry = clock
         self.tick: float | None = None
-        self.ticking: frozenset[int] = frozenset()  # the sessions that are to report then
         self._machine, self._surroundings = machine, surroundings
         self._slowest = math.inf
         self._awaited: set[int] = set()
@@ -106,11 +104,7 @@ class Pacer:
                 self._quick_until = max(self._quick_until, clock + 2 * usual_s + PACE_S)
                 self.next_entry, self.tick = min(self.next_entry, self._worked_at + self.pace(clock)), None
 
-    def allows_lulls(self, clock: float) -> bool:
-        return self._slowest >= LULL_TICKS * TICK_S and self.pace(clock) == PACE_S
-
     def found_nothing(self, clock: float) -> None:
-        self.ticking = frozenset()
         self.next_entry, self.tick = clock + self._gap_s(self.pace(clock), clock) / 2, None
 
     def proposed(self, reporters: Iterable[int], clock: float) -> None:
@@ -126,7 +120,6 @@ class Pacer:
             self.next_entry = self.tick + STRAGGLER_S
         else:
             self.next_entry, self.tick = clock + self._gap_s(pace, clock), None
-        self.ticking = frozenset(() if self.tick is None else self._awaited)
 
     def heard(self, session: int, clock: float) -> None:
         early_s = 2 * TICK_SLACK_S + max(0.0, self._tick_s - LEAD_BEAT_S)  # no gateway waits over a beat

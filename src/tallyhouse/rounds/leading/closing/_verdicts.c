@@ -439,25 +439,7 @@ static PyObject *decide(PyObject *module, PyObject *args) {
     return Py_BuildValue("(NNN)", replies, runs, batch.errors);
 }
 
-static PyObject *count(PyObject *module, PyObject *args) {
-    PyObject *reports, *wanted;
-    BUFFER(origins); BUFFER(numbers);
-    if (!PyArg_ParseTuple(args, "O!O!", &PyTuple_Type, &reports, &PyDict_Type, &wanted) ||
-        number_origins(reports, &origins, &numbers) < 0)
-        return NULL;
-    OWNED counts = PyList_New(0);
-    for (size_t i = 0; counts && i < origins.size / sizeof(Sorted); i++) {
-        Sorted origin = ((Sorted *)origins.data)[i];
-        OWNED key = PyLong_FromUnsignedLongLong(~origin.key);
-        int is_wanted = key ? PyDict_Contains(wanted, key) : -1;
-        if (is_wanted < 0 || (is_wanted && append_new(counts, Py_BuildValue("(On)", key, (Py_ssize_t)origin.index)) < 0))
-            return NULL;
-    }
-    return Py_XNewRef(counts);
-}
-
 static PyMethodDef functions[] = {
-    {"count", count, METH_VARARGS},
     {"decide", decide, METH_VARARGS},
     {0},
 };

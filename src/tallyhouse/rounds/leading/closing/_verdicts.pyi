@@ -1,7 +1,6 @@
 """The rules for single results, made fast. verdict_rules.py defines them."""
 
 from collections.abc import Callable
-from typing import Any
 
 from tallyhouse.rounds.replicated._sheet import RoundResults
 
@@ -16,6 +15,3 @@ def decide(
     /,
 ) -> tuple[list[bytes], bytes, list[tuple[int, int, bytes]]]:
     """As verdict_rules.decide. `known` has some of `route`'s answers, by job and origin, to save the call."""
-
-def count(reports: tuple[tuple[bytes, bytes], ...], wanted: dict[int, Any], /) -> list[tuple[int, int]]:
-    """How many of these results each wanted origin has, if it has any."""
