@@ -67,8 +67,8 @@ class Splitter:
         self.limit = limit
         self.rest = bytearray()
 
-    def feed(self, data: bytes | memoryview) -> list[tuple[int, int, bytes]]:
-        stream: bytes | memoryview | bytearray = data
+    def feed(self, data: bytes) -> list[tuple[int, int, bytes]]:
+        stream: bytes | bytearray = data
         if self.rest:
             self.rest += data
             stream = self.rest
@@ -81,7 +81,7 @@ class Splitter:
             if at + 8 + size > end:
                 break
             at += 8 + size
-            payload = bytes((data if stream is data else memoryview(stream))[at - size : at])
+            payload = data[at - size : at] if stream is data else bytes(memoryview(stream)[at - size : at])
             frames.append((kind, count, payload))
         if stream is self.rest:
             del self.rest[:at]

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 BACKLOG = 1024
 
-NewProtocol = Callable[[], asyncio.BaseProtocol]
+NewProtocol = Callable[[], asyncio.Protocol]
 
 
 class Handshakes:

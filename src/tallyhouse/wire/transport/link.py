@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import ssl
-import threading
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from functools import cache, cached_property
@@ -29,7 +28,6 @@ GREET_S = 3.0
 NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
-READ_BYTES = 256 << 10
 SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
 SLICE_CALLS = 32  # that are begun in one turn of the loop, in about 3 ms
@@ -98,17 +96,7 @@ class Handler:
         raise ProtocolError("this end takes no calls")
 
 
-class _Inbox(threading.local):
-    """What a thread's links read into. Without it, TLS allocates as much for each record that it reads."""
-
-    def __init__(self) -> None:
-        self.room = memoryview(bytearray(READ_BYTES))
-
-
-_inbox = _Inbox()
-
-
-class Link(asyncio.BufferedProtocol):
+class Link(asyncio.Protocol):
     greeting: Greeting
 
     def __init__(self, handler: Handler, greeting: Greeting | None = None) -> None:
@@ -222,13 +210,7 @@ class Link(asyncio.BufferedProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(Unavailable(f"the connection was lost: {exc}" if exc else "the peer closed the connection"))
 
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return _inbox.room
-
-    def buffer_updated(self, nbytes: int) -> None:
-        self.data_received(_inbox.room[:nbytes])
-
-    def data_received(self, data: bytes | memoryview) -> None:
+    def data_received(self, data: bytes) -> None:
         if self.ended.done():
             return
         self.heard, self._calls_read = monotonic(), 0

@@ -77,7 +77,7 @@ class GroupListener:
         self,
         where: Where,
         group: int,
-        new_protocol: Callable[[], asyncio.BaseProtocol],
+        new_protocol: Callable[[], asyncio.Protocol],
         tls: ssl.SSLContext | None,
         handshake_s: float,
     ) -> None:
