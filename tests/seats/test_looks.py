@@ -72,6 +72,21 @@ def test_a_round_in_doubt_is_looked_at_for_its_results_only_near_its_quorum(monk
     assert [(seal.status, seal.fresh) for seal in bench.seals] == [("complete", 70)]
 
 
+def test_a_calm_wide_round_is_looked_at_only_to_seal_it(monkeypatch):
+    bench, looks, look = Bench(fanout=100, quorum=0.9), [], Tending._look
+    workers = bench.hire("abc" * 40)
+    monkeypatch.setattr(Tending, "_look", lambda *arguments: looks.append(1) or look(*arguments))
+    bench.run(4)
+    bench.submit()
+    bench.run(0.5)
+    assert bench.labels() == {"running": 100} and not looks
+    for worker in workers:
+        if worker.tasks:
+            worker.answer()
+    bench.run(0.1)
+    assert len(looks) == len(bench.seals) == 1
+
+
 def test_a_quickly_elected_leader_does_not_wait_for_the_gateways_of_a_frozen_node():
     bench = Bench()
     bench.hire("abc")
