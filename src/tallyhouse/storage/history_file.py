@@ -273,6 +273,7 @@ class HistoryFile:
     def add_all(self, records: Sequence[Record | Records]) -> None:
         """Merge the state machine's records. Runs of like ones are packed, if they are all new."""
         packs, others = packed(records)
+        packs = list(self.packs.lacking(packs, self.state.head))
         are_new, new = self.packs.are_new(packs), []
         for pack in packs:
             is_numbered = pack.first <= self.state.head and self.seqs(pack.first, pack.stop, 1)

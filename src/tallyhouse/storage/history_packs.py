@@ -21,6 +21,7 @@ from tallyhouse.wire.history import DROP, JOB_BYTES, Record, Records, Row, one_b
 
 LEAST_RECORDS = 4
 MOST_RECORDS = 32  # all of which are read for any one
+COMPARED_PACKS = 64  # at a time
 KEY_BYTES = 1023  # at most
 
 PACKS_SCHEMA = [
@@ -118,6 +119,18 @@ class Packs:
 
     def has_cached(self, seq: int) -> bool:
         return self._cached is not None and seq in self._cached.seqs
+
+    def lacking(self, packs: list[Pack], head: int) -> Iterator[Pack]:
+        """Those whose records are not all packed already, as they are when a log is replayed."""
+        for at in range(0, len(packs), COMPARED_PACKS):
+            some = packs[at : at + COMPARED_PACKS]
+            found = self.holding_all([seq for pack in some if pack.first <= head for seq in pack.seqs])
+            for pack in some:
+                if not all(seq in found and self._row(found[seq], seq) == pack.row(seq) for seq in pack.seqs):
+                    yield pack
+
+    def _row(self, pack: Pack, seq: int) -> Row:
+        return (self._cached if self._cached and seq in self._cached.seqs else self.read(pack)).row(seq)
 
     def are_new(self, packs: list[Pack]) -> bool:
         """Whether their keys are all distinct, and none is in the file."""
