@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tallyhouse.model.question import hash_of_input, is_seal_of
 from tallyhouse.model.seal import digest_of
+from tallyhouse.replica import starvation
 from tallyhouse.rounds.replicated.bulk import submits
 from tallyhouse.wire.calls import ReadSeals, Seals
 from tests.replica.test_simulated_shard import REPLICA, story_of
@@ -51,3 +52,14 @@ def test_each_key_has_one_round_and_every_replica_one_history_though_replicas_di
             assert is_seal_of(seal, call.key, call.input_hash) and seal.digest == digest_of(seal)
         first, *others = ([pair for pair in story.stored(node) if any(pair[0][:4])] for node in story.nodes)
         assert len(first) >= 600 and others == [first] * 2
+
+
+@pytest.mark.parametrize("is_burdened", [False, True])
+def test_a_leader_that_stalls_is_replaced_unless_it_has_very_many_rounds_open(is_burdened):
+    burden_s = starvation.burden_s(100_000 if is_burdened else 20_000)
+    with story_of(0) as story, patch("tallyhouse.replica.service.burden_s", lambda _: burden_s):
+        send(story, batch(story, range(40)))
+        leader = story.leader
+        leader.pause(REPLICA, 0.35)
+        story.world.clock.run(1)
+        assert (story.leader is leader) == is_burdened
