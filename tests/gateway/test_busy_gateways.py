@@ -300,3 +300,12 @@ def test_so_does_a_machine_that_dies_before_its_hello(patience, is_awaited):
     assert session._joining_since <= came
     bench.run(0.15)
     assert (session._joining_since <= came) == is_awaited
+
+
+def test_names_are_told_ahead_a_few_at_a_time_and_again_with_their_first_results(bench, monkeypatch):
+    monkeypatch.setattr(results, "AHEAD_NAMES", 30)
+    queue, roster = bench.gateway.session(SHARD).results, bench.gateway.roster
+    assert [len(queue.introduce_others(bench.now)) for _ in range(3)] == [30, 10, 0]
+    rows = np.zeros(1, RESULT)
+    rows["connection"], rows["worker"] = 1, roster.worker[1]
+    assert len(queue.introduce(rows, bench.now)[1]) == 1

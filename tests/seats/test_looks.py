@@ -2,7 +2,7 @@
 
 import pytest
 
-from tallyhouse.rounds.leading.tending import ENTRY_LOOKS, NEAR_SEATS, Tending
+from tallyhouse.rounds.leading.tending import BRIEF_LOOKING_S, ENTRY_LOOKS, NEAR_SEATS, Tending
 from tests.seats.bench import TICK_S, Bench
 from tests.seats.test_many_rounds import LOOK_S, TimedBench
 
@@ -42,7 +42,7 @@ def test_a_new_leader_looks_only_briefly_before_it_listens_again(bench):
     rounds.touch(rounds)
     while not bench.longest_step_s:
         bench.run(TICK_S)
-    assert bench.longest_step_s == pytest.approx(ENTRY_LOOKS * LOOK_S)
+    assert bench.longest_step_s <= BRIEF_LOOKING_S + 2 * LOOK_S < ENTRY_LOOKS * LOOK_S
     while rounds.looks:
         bench.run(TICK_S)
     assert bench.now - began < 0.3

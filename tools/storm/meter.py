@@ -87,7 +87,7 @@ WRAPPED = {
         "rounds.replicated.machine": "Machine.apply",
     },
     "entry": {"rounds.shard": "Shard.propose Shard.apply Shard.snapshot Shard.restore"},
-    "link": {"wire.transport.link": "Link._write Link._flush Link.data_received"},
+    "link": {"wire.transport.link": "Link._write Link.flush Link.data_received"},
     "memory": {"node.garbage": "collect_steadily trim_steadily"},
 }
 

@@ -38,8 +38,8 @@ from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD, NOTE, RETRYING
 
 SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
-STEP_JOINS = 1500  # through relays; passed by at most one link's
-JOINS_PER_S = 30_000  # since the last step, if that is more, so that long steps still get through a crowd
+STEP_JOINS = 700  # through relays; passed by at most one link's
+JOINS_PER_S = 15_000  # since the last step, if that is more, so that long steps still get through a crowd
 LONGEST_STEP_S = 0.15
 CROWD_JOINS = 24  # at once on a link. Fewer never wait.
 

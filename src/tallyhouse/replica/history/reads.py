@@ -38,7 +38,9 @@ class Reads:
         # By epoch and job: how many were short, and the latest of them.
         self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
 
-    def sealed(self, seals: list[SealRecord]) -> None:
+    def sealed(self, seals: list[SealRecord]) -> bool:
+        """Returns whether it woke any reader."""
+        waiting = len(self._waiting)
         for seal in seals:
             if seal.job_id in self._waiting:
                 self.wake(seal.job_id, [seal])
@@ -51,6 +53,7 @@ class Reads:
         if not self._shard.leader:
             for job_id in list(self._waiting):
                 self.wake(job_id)
+        return len(self._waiting) < waiting
 
     def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
         for future in self._waiting.pop(job_id, ()):

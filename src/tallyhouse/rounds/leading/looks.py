@@ -34,6 +34,11 @@ class Looks:
         return 0.0 if job is None else min(self.wait_s(job), self.now - self._turn_at.get(job, -math.inf))
 
     @property
+    def next_wait_s(self) -> float:
+        """The longest that any round of the next job has waited."""
+        return self.wait_s(next(iter(self._keys), 0))
+
+    @property
     def behind_s(self) -> float:
         """For how long every entry has left some."""
         return self.now - self._idle_at

@@ -180,7 +180,7 @@ class Link(asyncio.Protocol):
         """End the link, telling the peer the error if one is given."""
         if self.ended.done():
             return
-        self._flush()
+        self.flush()
         if error is not None:
             self._transport.write(frame(CLOSE, encode((type(error).__name__, str(error)))))
         if error is None or not self.open:  # or else a reset could overtake the reason, so the peer closes
@@ -334,11 +334,11 @@ class Link(asyncio.Protocol):
             if (size := len(self._unsent[-1])) > limits.LINK_FRAME_BYTES:
                 self._oversize_bytes = max(self._oversize_bytes, size)
             if kind == NOTICE or size > GATHER_BYTES:
-                self._flush()
+                self.flush()
             elif len(self._unsent) == 1:
-                asyncio.get_running_loop().call_soon(self._flush)
+                asyncio.get_running_loop().call_soon(self.flush)
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         """The calls and replies of one turn of the loop share a write, and so wake the peer once."""
         frames, self._unsent = self._unsent, []
         if frames and not self._transport.is_closing():
