@@ -8,7 +8,7 @@ Gateways say in which zone they offered each seat. That is not enough for a seat
 or whose gateway was lost before it said so. For those few, the zone is read from the result itself.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, compress
 from random import Random
 
@@ -62,10 +62,19 @@ class Spread:
 
 
 def answered_by_zone(
-    wanted: dict[int, Bitmap], session: Session, report: Report, outcomes: bytes
+    wanted: dict[int, Bitmap], reports: Iterable[tuple[tuple[Session, Report], bytes]]
 ) -> Iterator[tuple[int, Bitmap, bool, str]]:
     """The wanted seats that these results have answered: each round's, by whether they count, and by zone."""
-    rows, told = np.frombuffer(report.results, RESULT), np.frombuffer(outcomes, "<u4")
+    numbers: dict[str, int] = {}  # of zones, which each gateway numbers in its own way
+    parts = []
+    for (session, report), outcomes in reports:
+        ours = np.array([numbers.setdefault(zone, len(numbers)) for zone in session.zones], "i8")
+        parts.append(
+            (report.results, outcomes, ours.take(np.frombuffer(report.result_zones, "u1")).tobytes())
+        )
+    results, outcomes, numbered = map(b"".join, zip(*parts, strict=True))
+    rows, told = np.frombuffer(results, RESULT), np.frombuffer(outcomes, "<u4")
+    zones, names = np.frombuffer(numbered, "i8"), list(numbers)
     keys = sorted(wanted)
     ordered, packed = np.array(keys, "u8"), [bitmaps.pack(wanted[key]) for key in keys]
     starts = np.array([0, *accumulate(map(len, packed))])  # of each round's bytes, in one bitmap of them all
@@ -75,10 +84,10 @@ def answered_by_zone(
     every = np.frombuffer(b"".join([*packed, b"\0"]), "u1")
     kept = true_at((places < starts[rounds + 1]) & (every.take(places, mode="clip") & bits != 0))
     picked = picked[kept]
-    kinds = (told[picked] < FIRST_CODE) << 8 | np.frombuffer(report.result_zones, "u1")[picked]
+    kinds = (told[picked] < FIRST_CODE) * len(names) + zones[picked]
     for kind in sorted(set(kinds.tolist())):
         theirs, answered = kept[kinds == kind], np.zeros_like(every)
         np.bitwise_or.at(answered, places[theirs], bits[theirs])
         for at in sorted(set(rounds[theirs].tolist())):
             part = answered[starts[at] : starts[at + 1]].tobytes()
-            yield keys[at], bitmaps.unpack(part), kind > 0xFF, session.zones[kind & 0xFF]
+            yield keys[at], bitmaps.unpack(part), kind >= len(names), names[kind % len(names)]
