@@ -107,6 +107,18 @@ class Routes:
         elif leader and not self._is_probed(_name(link), monotonic()):
             self._probe(_name(link), leader.term, strict=True)
 
+    def follow_readers(self) -> None:
+        """Call it just behind the readers that seals woke, so that their replies wait for no other work."""
+        for link in self._replica.links:
+            if link.greeting.role == "front":
+                link.flush()
+        self.send_updates()
+
+    def send_updates(self) -> None:
+        if leader := self._shard.leader:
+            for name, update in leader.updates(self._shard.clock.read(monotonic())):
+                self.send(name, update)
+
     def send(self, name: Name, update: Update) -> None:
         if via := self._routes[name].via:
             self._send(name, via, update)

@@ -195,11 +195,10 @@ class ShardApp(App):
     def flush(self) -> None:
         shard = self.service
         self._follow_term()
-        has_readers = self._reads.sealed(shard.seals)
-        if shard.leader and has_readers:
-            asyncio.get_running_loop().call_soon(self._follow_readers)
+        if self._reads.sealed(shard.seals) and shard.leader:
+            asyncio.get_running_loop().call_soon(self._routes.follow_readers)
         elif shard.leader:
-            self._send_updates()
+            self._routes.send_updates()
         elif monotonic() - shard.clock.heard_at > 3 * CLOCK_S:
             for link in self._peers():  # after each step, so that it arrives between a trial and a vote
                 link.send(self._anchor.estimate(monotonic()))
@@ -209,18 +208,6 @@ class ShardApp(App):
         self._sounding.look(monotonic())
         self._unshelver.flush()
         self._unspooler.flush()
-
-    def _follow_readers(self) -> None:
-        """Just behind the readers that seals woke, so that their replies wait for no other work."""
-        for link in self.replica.links:
-            if link.greeting.role == "front":
-                link.flush()
-        self._send_updates()
-
-    def _send_updates(self) -> None:
-        if leader := self.service.leader:
-            for name, update in leader.updates(self._clock()):
-                self._routes.send(name, update)
 
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
