@@ -16,6 +16,7 @@ class Silent:
 def test_only_the_time_that_it_was_stalled_is_excused(monkeypatch, stalls, stall_s, hears):
     link, now = Silent(), 0.01
     leader = SimpleNamespace(links={link}, _told=1, _listened_s={}, _listening_since=0.0, _unheard_s=0.35)
+    leader.app = SimpleNamespace(leeway_s=lambda link: 0.0)
     monkeypatch.setattr(server, "monotonic", lambda: now)
     for _ in range(stalls):
         Server._note_silences(leader, now, 0.2)
