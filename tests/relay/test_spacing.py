@@ -77,6 +77,19 @@ def test_a_task_that_waited_for_its_links_turn_still_starts_on_time(machine, siz
     assert len(late_s) == 8 and min(late_s) >= -0.001 and max(late_s) < 3 * STEP_S
 
 
+def test_a_worker_that_has_missed_two_beats_gets_only_the_seats_that_are_left(machine):
+    machine.frozen.add(4)
+    heard = machine.relay.workers._detector.heard
+    machine.until(lambda: machine.now > heard[4] + 0.67)
+    assert set(machine.ask(2, 3, wait_s=0.02)) | set(machine.ask(3, 3, wait_s=0.02)) == {1, 2, 3}
+    assert machine.active.gateway.roster.live.sum() == 4 and set(machine.ask(4, 4, wait_s=0.25)) == {
+        1,
+        2,
+        3,
+        4,
+    }
+
+
 def planned(senders, share=None):
     budget = Budget()
     if share:

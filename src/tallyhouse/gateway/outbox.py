@@ -40,9 +40,9 @@ class Outbox:
         return self._relays.budget.spacing_s if self._relays.hellos else 0.0
 
     @property
-    def strays(self) -> Column:
+    def spared(self) -> Column:
         """The connections of the workers whose packets the gateway can least afford."""
-        return self._relays.strays
+        return self._relays.spared
 
     def send(self, frames: dict[int, bytes], now: float) -> None:
         """One frame for each of these connections."""

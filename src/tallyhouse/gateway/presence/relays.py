@@ -27,6 +27,7 @@ from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.census import LAGGING_RELAYS, LiveWorkers
 from tallyhouse.wire.columns import Column, true_at
+from tallyhouse.wire.mesh import TICK_S
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
@@ -40,6 +41,7 @@ PULSE_SPACINGS = 2  # between pulses that carry nothing else, each of which draw
 JOINING_S = 1.0  # of the 2 s in which a new worker must enter the live count
 STRAY_S = 30.0  # since a direct worker reconnected
 STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overworked
+OVERDUE_S = 0.55  # since a relayed worker's last known frame: a beat, and the longest between two STATEs
 LATE_SHARE = 0.1  # of the links that lag. Among hundreds of relays, one is always late for its own reasons.
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
@@ -99,7 +101,7 @@ class Relays:
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
         self.carried = 0  # workers, on all links
         self.budget = Budget()
-        self.strays = _NOBODY  # direct workers that should get only the seats that no other can take
+        self.spared = _NOBODY  # workers that should get only the seats that no other can take
         self._planned = -math.inf
         self._reads = -math.inf, -math.inf  # when the last two were
         self._numbers, self._roster, self._tickets, self._stalls = numbers, roster, tickets, stalls
@@ -142,7 +144,7 @@ class Relays:
         self._gone_links.append(link)
         if not self.hellos:
             self.due_at = self.congested_since = math.inf
-            self.strays = _NOBODY
+            self.spared = _NOBODY
 
     def members(self, connection: int) -> Column:
         """The connections of the workers on a link."""
@@ -309,7 +311,7 @@ class Relays:
         if now - self._planned >= PLAN_S:
             self._planned = now
             self.budget.plan(self._senders())
-            self.strays = self._find_strays(now)
+            self.spared = np.concatenate((self._find_strays(now), self._find_overdue(now)))
         prompt = rhythm.gather_s < wire.BUSY_GATHER_S
         remembered_s = self._lateness_s * 0.5 ** ((now - self._flushed) / LATENESS_HALF_LIFE_S)
         self._lateness_s = min(max(remembered_s, now - self.due_at - USUAL_LATENESS_S), MOST_ALLOWANCE_S)
@@ -334,6 +336,16 @@ class Relays:
         roster, top = self._roster, slice(self._roster.top)
         strays = true_at(roster.live[top] & ~self.is_relayed[top] & (roster.returned_at[top] > now - STRAY_S))
         return strays if len(strays) <= STRAY_SHARE * np.count_nonzero(roster.live[top]) else _NOBODY
+
+    def _find_overdue(self, now: float) -> Column:
+        """Spaced links bring verdicts so late that a dead worker's last seats would outlast the patience."""
+        if self.budget.spacing_s <= TICK_S:
+            return _NOBODY
+        roster, top = self._roster, slice(self._roster.top)
+        overdue = true_at(
+            roster.live[top] & self.is_relayed[top] & (roster.detector.heard[top] < now - OVERDUE_S)
+        )
+        return overdue if len(overdue) <= STRAY_SHARE * np.count_nonzero(roster.live[top]) else _NOBODY
 
     def _senders(self) -> Senders:
         """A link that has gone silent sends nothing."""

@@ -129,7 +129,7 @@ class Dispatch:
         self._available = roster.able() & roster.free(top)
         self._available[[connection for connection in backlogged if connection < roster.top]] = False
         if not self._queue:
-            self._available[self._outbox.strays] = False
+            self._available[self._outbox.spared] = False
         if now < self._awaiting_until:
             self._await_introductions(now)
         self._tried[top] &= self._available
