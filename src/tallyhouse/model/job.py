@@ -255,7 +255,13 @@ _RANGES = (
 @lru_cache(maxsize=1 << 14)
 def share_of(share: float, count: int) -> int:
     """ceil(share x count), reading the share as written: 0.07 of 100 is 7, where floats give 8."""
-    return math.ceil(Fraction(str(share)) * count)
+    over, under = _as_written(share)
+    return -(-over * count // under)
+
+
+@lru_cache(maxsize=256)
+def _as_written(share: float) -> tuple[int, int]:
+    return Fraction(str(share)).as_integer_ratio()
 
 
 def describe_version(version: str | None) -> str:

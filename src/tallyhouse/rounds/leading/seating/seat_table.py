@@ -415,19 +415,17 @@ class SeatTable:
 
     def zones(self) -> dict[str, Bitmap]:
         """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
+        held: dict[str, Bitmap] = {}
         reported: dict[str, Bitmap] = {}
         placed = contested = 0
         for share in self.shares.values():
             for zone, packed in share.zones.items():
                 if seats := unpack(packed):
-                    reported[zone] = reported[zone] | seats if zone in reported else seats
+                    held[zone] = held.get(zone, 0) | seats & share.running
+                    reported[zone] = reported.get(zone, 0) | seats
                     placed, contested = placed | seats, contested or placed & seats
         if not (contested or self._zones):  # no seat has two to choose from
             return reported
-        held: dict[str, Bitmap] = {}
-        for share in self.shares.values():
-            for zone, packed in share.zones.items():
-                held[zone] = held.get(zone, 0) | unpack(packed) & share.running
         final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
         zones: dict[str, Bitmap] = {}
         placed = 0
