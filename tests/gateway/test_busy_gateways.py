@@ -164,6 +164,21 @@ def test_seats_of_sealed_rounds_that_a_returner_brings_hold_nothing_back(monkeyp
     assert bench.gateway.sessions[SHARD]._joining_since > came
 
 
+def test_gathering_seats_hold_graces_back_only_to_when_their_own_worker_came(monkeypatch):
+    monkeypatch.setattr(assignments, "GATHER_WORKERS", 1)
+    monkeypatch.setattr(assignments.SeatAssignments, "note_time", lambda *_: None)
+    bench = Bench()
+    bench.ask(1, 3)
+    for old, new in (1, 4), (2, 5):
+        returner, came = bench.workers.pop(old), bench.now
+        bench.gateway.connections.close(old)
+        bench.join(new, returner)
+        bench.frozen.add(4)  # between its hello and its inventory
+        bench.run(0.2)
+    assert bench.gateway.connections.inventories.oldest < came
+    assert came <= bench.gateway.sessions[SHARD].assignments.joining_since < bench.now
+
+
 @pytest.mark.parametrize("jobs", [1, 40, 5000])
 def test_rows_are_picked_by_their_rounds_with_one_question_for_each(jobs):
     rows, asked = np.zeros(9000, RESULT), []

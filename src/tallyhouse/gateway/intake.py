@@ -259,9 +259,8 @@ class Intake:
             return
         if note:
             inventories.count_rows(rows["connection"], now)
-        came = min(inventories.oldest_for(self._session(shard).patience), now) if shard else now
         if shard and note == HELD:
-            self._session(shard).assignments.adopt(rows, attempt, came, now)
+            self._adopt(self._session(shard), rows, attempt, now)
             self._session(shard).cancel_unwanted(rows)
         elif shard and note:
             self._session(shard).assignments.release(rows, attempt, now)
@@ -275,9 +274,13 @@ class Intake:
             if len(brought) and not blobs:
                 brought = brought[self._relays.is_relayed.take(brought["connection"])]
             if len(brought):
-                self._session(shard).assignments.adopt(brought, attempt, came, now)
+                self._adopt(self._session(shard), brought, attempt, now)
         elif not note:
             self._outbox.answer(rows, np.full(len(rows), Code.NOT_OFFERED, "<u4"))
+
+    def _adopt(self, session: ShardSession, rows: Column, attempt: int, now: float) -> None:
+        came = min(self._connections.inventories.came(rows, session.patience), now)
+        session.assignments.adopt(rows, attempt, came, now)
 
     def _split(self, connection: int, data: bytes, crowded: bool) -> bytes:
         """The frames of a worker that these bytes make whole."""

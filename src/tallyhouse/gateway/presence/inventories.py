@@ -47,6 +47,10 @@ class Inventories:
         """`oldest`, of those that a round with no more patience than this would still wait for."""
         return self._oldest_stirring if patience <= BRIEF_S else self.oldest
 
+    def came(self, rows: Column, patience: float) -> float:
+        """Likewise, of the workers of these RESULT rows. They need not answer for one that came earlier."""
+        return max(self.oldest_for(patience), float(self._came.take(rows["connection"]).min()))
+
     def count_rows(self, connections: Column, now: float) -> None:
         """The connection of each HELD or RELEASED row that has come."""
         if self.oldest < math.inf:

@@ -26,7 +26,7 @@ from tallyhouse.wire.spans import SPAN, Spans
 from tallyhouse.wire.transport import _bulk
 from tallyhouse.wire.transport.encryption import HANDSHAKE_READ_BYTES, Encryption, Handshake
 
-ACCEPTS = 1024  # in one poll
+ACCEPTS = 768  # in one poll. Two polls' worth await their greetings, and must fit in limits.STRANGERS.
 QUEUE = 4096  # connections that are accepted, and wait for their handshakes to begin
 # Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
 HANDSHAKE_BUDGET_S = 0.003, 0.015
