@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from tallyhouse.errors import Unauthorized
-from tallyhouse.relay.links import Links
+from tallyhouse.errors import Unauthorized, Unavailable
+from tallyhouse.relay.links import SETTLE_S, Links
 from tallyhouse.wire.worker import Welcome
 from tests.relay.bench import LINK_HELLO
 
@@ -41,3 +41,24 @@ def test_slow_refusals_are_final_too():
     for link in links.to_open[:2]:
         links.fail(link, Unauthorized("no"), 0.8)
     assert links.refusal
+
+
+@pytest.mark.parametrize(("is_heard", "dials_s"), [(True, (SETTLE_S, SETTLE_S + 0.02)), (False, (0, 0.32))])
+@pytest.mark.parametrize("lost", ["active", "standby"])
+def test_a_new_standby_waits_for_the_greetings_unless_the_active_link_is_overdue(lost, is_heard, dials_s):
+    links, now = Links(NODES, LINK_HELLO, Random(0), 0.0), 0.0
+    while not (links.active and links.standby):
+        links.step(now := now + 0.01)
+        while links.to_open:
+            link = links.to_open.pop()
+            links.hear(link, now)
+            links.welcomed(link, Welcome(identity=b"", worker=0, node=link.dial.node, nodes=NODES), now)
+    links.active.within = links.standby.within = 0.06
+    for link in links.active, links.standby:
+        links.hear(link, now)
+    links.fail(getattr(links, lost), Unavailable("gone"), lost_at := now)
+    while not links.to_open:
+        links.step(now := now + 0.01)
+        if is_heard:
+            links.hear(links.active, now)
+    assert dials_s[0] <= now - lost_at <= dials_s[1]

@@ -32,6 +32,7 @@ DEPOSED_S = 0.05  # less, for a node that has been voted out
 CALM_S = 3.0  # without a switch, after which patience is back at its least
 PING_S = 0.05  # before a switch is due, and between pings
 ANSWER_S = 0.1  # for which a standby's frame shows that the network works
+SETTLE_S = 0.6  # from the loss of a link to the next standby's dial, so that it delays no greetings
 HEDGE_S = 0.3  # that a dial has to itself, while there is no link
 
 
@@ -74,7 +75,7 @@ class Links:
         self._moving = False  # the standby was dialled in order to move to it
         self._twins = 0  # standbys in a row that a load balancer has sent to the active link's node
         self._patience_s = LEAST_PATIENCE_S
-        self._switched = self._pinged = -math.inf
+        self._switched = self._pinged = self._lost = -math.inf
 
     @property
     def wake_at(self) -> float:
@@ -84,10 +85,18 @@ class Links:
         return wake_at
 
     @property
+    def _dial_at(self) -> float:
+        """When a node is lost, most relays need a new standby just as the others are greeting its workers."""
+        if self.active is None or self._moving:
+            return self.dialer.dial.at
+        overdue_at = self.active.heard + self.active.within + LEAST_PATIENCE_S - PING_S
+        return max(self.dialer.dial.at, min(self._lost + SETTLE_S, overdue_at))
+
+    @property
     def _links_wake_at(self) -> float:
         active, standby = self.active, self.standby
         if standby is None:
-            return min(self.dialer.dial.at, active.give_up_at if active else math.inf)
+            return min(self._dial_at, active.give_up_at if active else math.inf)
         if active is None and standby.node is None:
             return min(standby.give_up_at, standby.hedge_at)
         if active is None or self._moving:
@@ -168,6 +177,8 @@ class Links:
                 self.refusal = why
         else:
             return
+        if link.node and not isinstance(why, Moved):
+            self._lost = now
         self.to_close.append((link, why))
 
     def step(self, now: float) -> None:
@@ -188,7 +199,7 @@ class Links:
             self._overtaken.append(standby)
             self.standby, self._moving = None, False
             self._redial(NoWelcome(), now)
-        if self.standby is None and now >= self.dialer.dial.at:
+        if self.standby is None and now >= self._dial_at:
             self._dial(self.dialer.dial, now)
 
     def _dial(self, dial: Dial, now: float) -> None:
