@@ -84,6 +84,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [What each step bought](speed.md) | Larger batches and native loops took the nodes from 8 cores to about 4. | The changes do, but exact seat labels have cost more since |
 | [Bounded steps](bounded-steps.md) | A gateway puts off whatever can close no round. One gateway a node was built, and cannot take a lost node's workers. | Yes |
 | [The storm's slowest rounds](storm-tail.md) | Crowds that waited to be greeted held up healthy shards' results. The order of the work mattered more than its cost. | Yes |
+| [A gateway's table](gateway-table.md) | Native passes over one table, and news only of unanswered seats, took a fifth off gateways. Cold code keeps them far from the roofline. | Yes |
 | [A gateway in C](native-gateway.md) | Loops over results moved to C, which halved the gateways' CPU. | Yes, and its rules now have [definitions in Python](rules-in-python.md) |
 | [What a shard costs](shard-cost.md) | Results are decided in C and logged in runs. The aim for CPU was missed. | Yes |
 | [Rules in Python](rules-in-python.md) | Plain Python defines each rule, and tests hold the C to it. | Yes |
