@@ -163,3 +163,13 @@ def test_inputs_that_wait_only_for_their_rate_recall_nobody():
     bench.submit(2)
     bench.run(1)
     assert len(bench.shards[1].machine.jobs[1].queue) == 2 and standing_by(bench) == "bc"
+
+
+def test_a_task_that_a_dead_worker_never_acknowledged_recalls_them():
+    bench = Bench(floor=0.3, deadline=30)
+    dead, *_ = bench.hire("aaa", work_s=0.1)
+    bench.run(0.3)
+    dead.freeze()
+    bench.submit()
+    until(bench, lambda: bench.seals, 3.5)
+    assert counts(bench.seals[0]) == {"fresh": 2, "silent": 1}

@@ -6,7 +6,7 @@ from itertools import product
 
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
-from tests.sim.system.fleet import ANY_VERSION, Fleet
+from tests.sim.system.fleet import Fleet
 from tests.sim.system.sealed_round import (
     ELECTION_S,
     LIVE_S,
@@ -147,11 +147,16 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
                 )
 
 
+def _needs(seen, plan):
+    """Each version that one of its rounds could use, with each tag and its seats."""
+    versions = [plan.spec.version] if plan.spec.version else {one.version for one in seen.workers.values()}
+    return product(versions, (plan.spec.panel or {None: max(plan.fanouts)}).items())
+
+
 def _short_of_slots(seen, fleet, plan):
     """When a matching worker was busy, and the idle ones of that version were too few for a round."""
-    versions = [plan.spec.version] if plan.spec.version else {one.version for one in seen.workers.values()}
-    reasons, wanted = [], plan.spec.panel or {None: max(plan.fanouts)}
-    for version, (tag, fanout) in product(versions, wanted.items()):
+    reasons = []
+    for version, (tag, fanout) in _needs(seen, plan):
         spans = []
         for worker in fleet.matching(plan, version, tag):
             live_until = max(seen.heard[worker], default=0.0) + LIVE_S
@@ -171,8 +176,8 @@ def _awaiting_workers(seen, fleet, plan, number):
     upsets = [span for t in seen.trouble if t.harm != "replica" for span in unsettled_by(t, 0.0)]
     losses = [(start, end + grace_s, "awaited") for start, end in upsets]
     losses += [(at, at + grace_s, "awaited") for at in seen.elections]  # it cannot tell whom those hide
-    for tag, fanout in (plan.spec.panel or {None: max(plan.fanouts)}).items():
-        workers = fleet.matching(plan, plan.spec.version or ANY_VERSION, tag)
+    for version, (tag, fanout) in _needs(seen, plan):
+        workers = fleet.matching(plan, version, tag)
         reasons += intervals.where(
             lambda states, n=fanout: "awaited" in states and states.count("able") < share(plan.spec.floor, n),
             losses + [span for worker in workers for span in fleet.presence(worker, plan)],

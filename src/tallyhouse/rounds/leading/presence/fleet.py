@@ -61,7 +61,7 @@ class Fleet:
         """Get from bystanders whatever the round is waiting to hear."""
         seats, bystanders = open_round.seats, self._sessions.bystanders
         is_blocked = seats.blocked and not self.cells.of(open_round.round.spec, open_round.need)
-        if lacks or is_blocked or (is_in_doubt and labels.unknown & ~seats.attempts.taken):
+        if lacks or is_blocked or (is_in_doubt and labels.unknown & ~seats.taken(self._sessions.outlook)):
             bystanders.recall(clock)
         elif is_in_doubt:
             bystanders.await_horizon(open_round, labels, clock)

@@ -388,12 +388,19 @@ class SeatTable:
         lost_on_their_way = (labels.silent | labels.failed) & ~attempts.taken
         return labels.unoffered | lost_on_their_way | labels.unknown & attempts.unsent
 
+    def taken(self, outlook: Outlook) -> Bitmap:
+        """Once its wait is over, a seat whose task was never acknowledged needs a worker like any other."""
+        attempts = self.attempts
+        if not self._unacknowledged:
+            return attempts.taken
+        return attempts.taken & (
+            ~self._unacknowledged | attempts.spent | self.waits.worth_waiting_for(outlook)
+        )
+
     def evidence(self, outlook: Outlook) -> Evidence:
         """What `labels.label` needs, except for the counts of workers, which `Offers.labels` adds."""
         union, attempts = self._all_shares(), self.attempts
-        running, doubted, offered, taken = union.running, 0, attempts.offered, attempts.taken
-        if self._unacknowledged:  # once its wait is over, such a seat needs a worker like one that none had
-            taken &= ~self._unacknowledged | attempts.spent | self.waits.worth_waiting_for(outlook)
+        running, doubted, offered, taken = union.running, 0, attempts.offered, self.taken(outlook)
         if outlook.lagging:
             running = bitmaps.union(share.running for share in self._shares_in(outlook, lagging=False))
             doubted = bitmaps.union(
