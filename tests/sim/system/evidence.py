@@ -205,7 +205,7 @@ class Evidence:
 
     def _after_hearing(self, shard, start, seconds):
         """When the cluster may have been able to hear for so many seconds, by its own clocks."""
-        left_s = seconds * (1 - self._seen.drift)
+        left_s = seconds * (1 - 2 * self._seen.drift)  # a gateway's clock dates it, and a leader's counts
         for began, ended in intervals.gaps(self._deaf(shard), start):
             if left_s <= ended - began:
                 return began + left_s

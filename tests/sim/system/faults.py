@@ -288,6 +288,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         if ends := [end for end in every if end.peer.process.alive]:
             for end in self._some(ends):
                 end.reset()
+            for worker in self.world.workers:
+                worker.note_reset()
             self._lasting(node, lambda: None, seconds=0.1)
 
     def fault_delay(self, _):

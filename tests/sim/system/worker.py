@@ -136,7 +136,7 @@ class Worker(Machine):
 
     def linked(self, node):
         """Its relay has a new gateway."""
-        if self.core.welcome and not self.visit:
+        if self.core.welcome and not (self.visit or self.end.broken):
             self._begin_visit(node, self.clock.now)
 
     def unlinked(self, how):
@@ -213,6 +213,11 @@ class Worker(Machine):
         self.visit = Visit(node, self._relay.name if self.end.local else None, knocked_at, self.clock.now)
         self.visit.gateway = None if self.end.local else self.end.peer.process
         self.seen.visits[self.name].append(self.visit)
+
+    def note_reset(self):
+        """Its gateway sees the connection close by its next write, even if the worker is paused."""
+        if self.visit and self.end.broken and self.process.paused:
+            self._end_visit()
 
     def _end_visit(self, how=None):
         if self.visit:

@@ -127,6 +127,7 @@ class WorkerFaults:
         for worker in self._victims(self._some):
             if worker.end and not worker.end.local:
                 worker.end.reset() if self.random.random() < 0.5 else worker.end.break_off()
+                worker.note_reset()
 
     def fault_lost_receipts(self, node):
         """Workers are heard by a node, or hear it, but not both."""
