@@ -82,7 +82,9 @@ def test_a_timeout_answers_every_input_that_was_taken_and_spares_other_drivers(j
 def test_a_timeout_ends_a_map_behind_another_drivers_backlog(job):
     for number in range(80):
         job.submit(HUNG, key=f"other {number}")
+    began = time.monotonic()
     answers = list(job.map({"a": 1, "b": 2}, timeout=0.5))
+    assert time.monotonic() - began < 19  # its read would end by itself after 20 s
     assert [(each.key, each.cancelled, each.contributors()) for each in answers] == [
         ("a", True, []),
         ("b", True, []),

@@ -331,6 +331,7 @@ class ShardApp(App):
             await self._barrier()
         if call.cancel and call.running and call.owner:
             await withdrawn.seal_early(cluster, self.service, self.archive, self._commit, jobs.find(call.job))
+            self._reads.wake(call.job)
         return info
 
     async def _change(self, call: ChangeJob) -> JobInfo:
