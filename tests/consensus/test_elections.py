@@ -281,6 +281,17 @@ def test_with_one_node_lost_and_one_starved_the_third_leads_and_stays(seed, most
     assert group.leader is group.c and len(group.terms) == terms + 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_leader_that_has_seen_one_follower_stall_stays_when_the_other_is_killed(seed):
+    group = Group(seed=seed).start().settle()
+    group.run(0.3)
+    starve(group, group.b, 3, 0.9)
+    terms = list(group.terms)
+    group.c.kill()
+    starve(group, group.b, 12, 0.9)
+    assert group.leader is group.a and group.terms == terms
+
+
 def test_a_deaf_leader_steps_down_as_soon_when_a_follower_is_starved():
     group = Group().start().settle()
     for follower in group.b, group.c:

@@ -147,11 +147,14 @@ class Leader:
         return min(beat_at, self._machine.service.wake_at())
 
     def _is_sole_hope(self, heard_at: float) -> bool:
-        """Whether its last quorum hung on a starved follower, and the others present could elect nobody."""
-        peers = (each for node, each in self.replication.peers.items() if node in self.membership.seats)
-        present = [peer for peer in peers if peer.heard_at > heard_at - self._tuning.quorum_s]
-        is_starved = any(peer.cramped == SHORT_OF_CPU for peer in present if peer.heard_at == heard_at)
-        return is_starved and len(present) < self.membership.quorum
+        """Whether it waits for a starved follower, and the followers that are left could elect nobody."""
+        tuning, starved, left = self._tuning, 0, 0
+        for node, peer in self.replication.peers.items():
+            if node in self.membership.seats and not peer.has_reset:
+                is_slow = peer.cramped == SHORT_OF_CPU or peer.stalled_at > heard_at - tuning.backoff_within_s
+                is_left = peer.heard_at > heard_at - (tuning.sole_grace_s if is_slow else tuning.quorum_s)
+                starved, left = starved + (is_slow and is_left), left + is_left
+        return starved > 0 and left < self.membership.quorum
 
     def _rest_or_wake(self, now: float) -> None:
         if self._machine.applied < self._log.last or self._successor or self._placement.retiring:

@@ -137,7 +137,7 @@ class Member:
             self._is_stirred = True
             self._election.hurry(node, now)
         elif self._leader and (peer := self._leader.replication.peers.get(node)):
-            peer.fit = False
+            peer.fit, peer.has_reset = False, True
 
     def finished(self, job: Job, result: Result, now: float) -> None:
         error = result if isinstance(result, OSError) else None

@@ -26,7 +26,9 @@ class Peer:
     is_reserve: bool = False  # see reserves.py
     ration_bytes: int = 0  # that it may yet be sent as one,
     rationed_until: float = -math.inf  # before this time or the next entry
+    has_reset: bool = False  # its connection, since it was last heard
     heard_at: float = -math.inf
+    stalled_at: float = -math.inf  # when it last ended a silence long enough to depose a leader
     contact_at: float = -math.inf  # when the last Append that it answered was sent
     beat_at: float = -math.inf
     rewound_at: float = -math.inf
@@ -70,7 +72,9 @@ class Replication:
         if reply.identity != peer.identity or reply.diverged:
             peer.identity, peer.match = reply.identity, 0
         peer.match = max(peer.match, reply.match)
-        peer.fit, peer.diverged, peer.heard_at = reply.fit, reply.diverged, now
+        if self._tuning.quorum_s < now - peer.heard_at - self.slack_s < self._tuning.sole_grace_s:
+            peer.stalled_at = now
+        peer.fit, peer.diverged, peer.heard_at, peer.has_reset = reply.fit, reply.diverged, now, False
         peer.cramped, peer.is_jammed = reply.cramped, reply.is_jammed
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
