@@ -135,7 +135,9 @@ class Leader:
         if not is_new and self._may_propose() and (data := self._machine.service.propose(now)) is not None:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
-            self._reserves.proposed(self._log.size_bytes(self._proposed - 1, self._proposed), now)
+            self._reserves.proposed(
+                self._proposed, self._log.size_bytes(self._proposed - 1, self._proposed), now
+            )
         self.contact_at = max(self.contact_at, self._quorum_value(_contact_at, now))
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)

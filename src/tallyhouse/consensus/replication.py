@@ -25,7 +25,8 @@ class Peer:
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
     ration_bytes: int = 0  # that it may yet be sent as one,
-    rationed_until: float = -math.inf  # before this time or the next entry
+    rationed_from: float = -math.inf  # from this time
+    rationed_until: float = -math.inf  # until this one, or the next entry
     has_reset: bool = False  # its connection, since it was last heard
     heard_at: float = -math.inf
     stalled_at: float = -math.inf  # when it last ended a silence long enough to depose a leader
@@ -146,7 +147,7 @@ class Replication:
         if first > log.last or log.size_bytes(peer.window_start, peer.sent) >= self._tuning.window_bytes:
             return []
         most_bytes = peer.ration_bytes if now < peer.rationed_until else self._tuning.window_bytes
-        if most_bytes <= 0:
+        if most_bytes <= 0 or now < min(peer.rationed_from, peer.rationed_until):
             return []
         last = log.batch_end(first, min(most_bytes, self._tuning.batch_bytes))
         if first > log.evicted:

@@ -6,8 +6,8 @@ is still sent every entry at once, and so is as fit to be elected as any. But it
 
 An entry that is slow to commit **calls up** the reserves, and whichever are quickest take the others' places.
 
-A reserve that is behind catches up at a few times the log's own pace. In one burst, its entries would hold up
-the leader's loop and its disk.
+A reserve that is behind catches up at a few times the log's own pace, midway between entries. In one burst,
+it would hold up the leader's loop and its disk.
 """
 
 import math
@@ -28,14 +28,16 @@ class Reserves:
         self._usual_s, self._is_paced = 0.0, False
         self._proposed_at = self._committed_at = -math.inf
 
-    def proposed(self, size_bytes: int, now: float) -> None:
+    def proposed(self, index: int, size_bytes: int, now: float) -> None:
         """If entries are rare there is little to save, and if one follows another at once, speed matters."""
-        tuning, self._proposed_at = self._tuning, now
+        tuning, gap_s, self._proposed_at = self._tuning, now - self._proposed_at, now
         self._is_paced = tuning.reserve_pause_s < now - self._committed_at < tuning.reserve_s / 2
         for peer in self._spare:
             peer.is_reserve = self._is_paced
             peer.ration_bytes = CATCH_UP_TIMES * size_bytes + tuning.chunk_bytes
             peer.rationed_until = now + tuning.reserve_s / 2 if self._is_paced else -math.inf
+            if self._is_paced and peer.sent < index - 1 and peer.heard_at > now - tuning.quorum_s:
+                peer.beat_at = peer.rationed_from = min(now + gap_s / 2, peer.beat_at)
         if self._is_paced and self._spare:
             self.call_at = now + SLOW_TIMES * self._usual_s + tuning.call_up_s
 
