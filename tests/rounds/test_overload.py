@@ -232,6 +232,20 @@ def test_jobs_that_all_start_at_one_moment_stay_shed_between_their_bursts():
         assert start < 10 or (worst_s < 2 and started.total() > 20)
 
 
+def test_a_lag_that_shedding_cannot_cure_does_not_close_the_window():
+    cluster = Cluster(1000, [0] * 100)
+    follow = cluster.control.follow
+    cluster.control.follow = lambda lag_s, clock: follow(0.4, clock)
+    cluster.run(30)
+    assert cluster.run(10)[0].total() > 0.06 * 100 * 10
+
+
+def test_a_new_leader_does_not_take_the_load_that_it_inherits_for_a_surge():
+    control, job = Overload(Surroundings(lambda name: False), 0.0, 0.2, 200_000), spec(every=1.0)
+    control.started(job, 200)
+    assert not control.is_strained
+
+
 def test_a_disk_that_is_always_slow_sheds_nothing():
     control = Overload(Surroundings(lambda name: False), 0.0)
     for entry in range(1, 100):

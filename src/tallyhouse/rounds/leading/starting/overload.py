@@ -45,14 +45,16 @@ class _Starts:
 class Overload:
     """For each entry, call `follow`, then `tended`. Then ask of periodic jobs, by `turn`, and of inputs."""
 
-    def __init__(self, surroundings: Surroundings, clock: float, unled_s: float = 0.0) -> None:
-        """A new leader's window is the seats that are open. `unled_s` is the time since the last entry."""
+    def __init__(
+        self, surroundings: Surroundings, clock: float, unled_s: float = 0.0, seats: int = 0
+    ) -> None:
+        """A new leader's window is the `seats` that are open. `unled_s` is the time since the last entry."""
         self._kept, self._looked = surroundings, clock
         if unled_s > CALM_S:
             surroundings.start_rate = math.inf
         self.lag = Lag(surroundings, self.is_on, unled_s)
         self._sealed = self._asked = surroundings.start_rate if self.is_on else 0.0  # seats a second
-        self._scheduled = 0.0  # the rate at which periodic rounds start
+        self._scheduled = -seats / RECENT_S  # the rate of periodic starts. What it inherits is no surge.
         self._carried = 0.0  # the rate of seals before this overload
         self._round_seats = ROUND_SEATS  # of the latest round
         self._room = self._paced = 0.0  # seats that the window has free, and that the pace allows
@@ -194,6 +196,8 @@ class Overload:
         self._room = min(max(self._room + (growth + climb) * step_s, -most), most + climb)
         pace = PACE * rate * (1 - lag_s / STOP_S) + climb
         self._paced = min(self._paced + pace * step_s, pace * (max(step_s, AHEAD_S) if is_wanted else 1.0))
+        if self._sealed < rate and self.lag.latest_s < STOP_S:  # less than so little would cure no lag
+            self._room = max(self._room, self._paced)
 
     @property
     def _has_room_to_spare(self) -> bool:
