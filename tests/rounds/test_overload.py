@@ -246,6 +246,19 @@ def test_a_new_leader_does_not_take_the_load_that_it_inherits_for_a_surge():
     assert not control.is_strained
 
 
+@pytest.mark.parametrize(
+    ("commits_s", "is_on"), [([0.49, 0.02, 0.02, 0.02], False), ([0.49, 0.3, 0.02], True)]
+)
+def test_slow_commits_are_no_overload_if_the_log_catches_up_after_each(commits_s, is_on):
+    control, clock, was_on = Overload(Surroundings(lambda name: False), 0.0), 0.0, False
+    for took_s in [0.02] * 3 + commits_s * 10:
+        clock += took_s
+        control.lag.committed(took_s, clock)
+        control.follow(0.0, clock)
+        was_on |= control.is_on
+    assert was_on == is_on
+
+
 def test_a_disk_that_is_always_slow_sheds_nothing():
     control = Overload(Surroundings(lambda name: False), 0.0)
     for entry in range(1, 100):

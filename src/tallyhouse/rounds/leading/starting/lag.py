@@ -6,6 +6,7 @@ packets to cross the network. Lag that is brief, or is a minority's, is no overl
 **pressure**.
 
 A **freeze** of the gateways is lag too, but says nothing of their capacity, and is over once they catch up.
+So is one slow commit among quick ones, as when the majority needs a replica that keeps stopping.
 """
 
 from collections import deque
@@ -46,6 +47,7 @@ class Lag:
         self.seconds = min(max(surroundings.network_lag_s, TARGET_S * is_overloaded), STOP_S)  # smoothed
         self.latest_s = self._silent_s = 0.0
         self._commits, self._commit_lag_s = Quickest(USUAL_COMMIT_S), 0.0
+        self._were_quick = deque([False] * 3, 3)  # the latest commits
         self._awake_s = surroundings.pressure  # the pressure that has built while gateways spoke
 
     @property
@@ -63,6 +65,7 @@ class Lag:
     def committed(self, took_s: float, clock: float) -> None:
         quickest_s = self._commits.add(took_s, clock)
         self._commit_lag_s = COMMIT_WEIGHT * (took_s - quickest_s) + max(0.0, quickest_s - ONSET_S)
+        self._were_quick.append(self._commit_lag_s < TARGET_S)
 
     def follow(self, waited_s: float, silent_s: float, elapsed_s: float) -> None:
         """Pressure is in seconds of lag, and fades half as fast as it builds."""
@@ -73,9 +76,10 @@ class Lag:
         change_s = step_s if self.is_pressing else -step_s / 2
         kept.pressure = min(SUSTAIN_S, max(0.0, kept.pressure + change_s))
         if self.latest_s > ONSET_S:
-            self._awake_s += step_s * (silent_s < ONSET_S)
+            is_lone_commit = sum(self._were_quick) == 2 and max(waited_s, kept.network_lag_s) < ONSET_S
+            self._awake_s += step_s * (silent_s < ONSET_S and not is_lone_commit)
         elif not kept.is_overloaded:
-            self._awake_s = min(self._awake_s, kept.pressure)
+            kept.pressure = self._awake_s = min(self._awake_s, kept.pressure)
 
     def relieve(self) -> None:
         """The overload is taken to be over. It is soon found again if that was too soon."""
