@@ -52,7 +52,9 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes, but [finished answers](map-by-facts.md) now take no room in it |
 | [`map` by facts](map-by-facts.md) | `map` reads settled rounds, tries a few canaries on an unproven version, and asks a failed input once more. A task that keeps asking to retry moves. | Yes |
 | [Refusing new jobs](capacity.md) | Fixed limits on the load of a shard and of a gateway, in which a round counts as 800 seats. | Yes |
-| [Overload](overload.md) | Timeouts stretch under starvation, and a leader sheds new starts by the lag that it measures. | Yes |
+| [Overload](overload.md) | Timeouts stretch under starvation, and a leader sheds new starts by the lag that it measures. | In part. [A window](window.md) replaced its start rate |
+| [One window, and calls that stay put](window.md) | Rounds start as others seal, and an overloaded shard holds no election and moves no call. | Yes |
+| [Shards that wait for the same slots](shared-slots.md) | Each leaves its rivals the slots that they are about to take. | Yes |
 | [Many open rounds](many-open-rounds.md) | A leader's step and a gateway's report are bounded, and jobs take turns. | The bounds do. [Quiet rounds](quiet-rounds.md) raised its limits |
 | [Signals for sizing a fleet](signals.md) | Free slots come from the census, and waiting seats are counted on request. | Yes |
 
