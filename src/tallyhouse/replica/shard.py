@@ -482,16 +482,13 @@ class ShardApp(App):
         return self.leading is None and (self._surroundings.is_overloaded or self._surroundings.pressure > 0)
 
     async def _mind_strain(self) -> None:
-        strain = self._strain
         while True:
             await next_beat(STRAIN_S)
             is_small = self.service.machine.open_specs.seats < SMALL_SEATS
-            if self._follows_a_pressed_leader or not (is_small or self.service.leader):
-                strain.measure()
-            elif self.service.leader and not self.replica.host.slack_s:
-                if is_small:
-                    strain.measure()
-                self._surroundings.stretch = strain.stretch if is_small else 1.0
+            may_stretch = is_small and self.service.leader and not self.replica.host.slack_s
+            if may_stretch or self._follows_a_pressed_leader or not (is_small or self.service.leader):
+                self._strain.measure()
+            self._surroundings.stretch = self._strain.stretch if is_small else 1.0
 
     def _silent_s(self, node: str) -> float:
         heard = (link.heard for link in self.replica.links if link.greeting.node == node)
