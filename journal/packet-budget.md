@@ -44,7 +44,17 @@ The first test of it failed for another reason. The dispatcher keeps a stack tha
 I planned one reply for each of the relay's writes. But TCP delays an acknowledgement by only 40 ms, so a reply that comes 56 ms before the next write always draws a packet of its own.
 Writing whenever there is credit is no worse, and sends tasks sooner. An empty pulse goes every second spacing, which makes a relay 50 ms slower to leave a frozen node.
 
+### The relay replies
+
+The other way round works. The gateway writes just after a tick and the relay just before the next, so a relay that answers then carries its acknowledgement. It does so from a spacing of 75 ms, where that adds no looks.
+By their sockets' own counts, relays then sent 14.5 packets a second at a spacing of about 100 ms and 10.3 at 200, with the standby's 3.5. The budget had allowed 23.5 and 13.5.
+
+A spacing of 200 ms also added 75 ms to the p50, and nearly doubled the frames to workers. So the saving was spent on time: 555 relays are spaced by 75 ms and not 100, and by 140 and not 200 while a tenth are down.
+
 ### Workers that have lost their relays
+
+**No design that keeps promise 4 can hold the budget in the worst second.** Every way back must fit in 3 s, so a node's 1,667 such workers dial within 1.5 s. By my estimate their handshakes are 7,800 packets a second,
+their heartbeats 4,000 meanwhile and 8,500 afterwards, and the other nodes 3,000. That is all of it before any relay writes. Slower heartbeats for idle workers would mend the mean, but need a new worker protocol.
 
 Over its budget, a gateway gives them only the seats that would otherwise wait. Refusing them seats outright could starve a job that needs their tag. It saves at most a quarter of their packets, since the rest are heartbeats.
 
@@ -70,7 +80,7 @@ The relays' cores, in the calm start of `storm-machines.toml --tls --relay 40`. 
 | Tasks in flat tables, 13% by itself in a small run; the spacing; no new plan after each frame | 7.4 |
 | Fewer pulses; no search for lost packets among a relay's own workers; huge pages in the drill, 3% by itself | 6.3 |
 
-**The aim of a half was missed.** What is left is flat: 29% is the kernel's, and 41% is the interpreter's, over about 45 calls for each look.
+**The aim of a half was missed,** until [trays](trays.md). What is left is flat: 29% is the kernel's, and 41% is the interpreter's, over about 45 calls for each look.
 With the cheaper fleet beside them they take 5.1 to 5.4, which still misses it. Workers' frames are now the largest part. Longer heartbeats behind a relay would cut them by a third, but a silent death would take 250 ms longer to find.
 
 ### The whole storm failed on one host
@@ -119,7 +129,7 @@ and the patience rests on that. Inputs that wait for slots still recall everyone
 
 **At 14 nodes with scarce slots, every round that sealed in the two timed seconds did so at its deadline, nearly empty.** That was not traced. Each shard may be admitting rounds against the whole fleet's free slots.
 
-The aim needs a beat of a second, which I did not build. In the storm each round loses about three workers, so by my estimate ten rounds a second in each shard would wait on a bystander and recall them all.
+The aim needs a beat of a second, which was [built later](bystanders.md#polls-and-cells). In the storm each round loses about three workers, so by my estimate ten rounds a second in each shard would wait on a bystander and recall them all.
 The tool's calm count would improve, and a real cluster's would not.
 
 ## What only more machines can answer
