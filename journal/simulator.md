@@ -579,3 +579,20 @@ With workers that all hang up, 14 seeds of 16 show its first finding, where 3 di
 
 The bystanders' guard showed in none of 16 seeds, since a recall is answered before any round can seal. With recalls switched off, it shows in 9.
 Losing a worker's gateway along with the leader was too rare to show what a new leader inherits: 0 and 2 seeds of 16. As a fault of its own, it is 15 and 11.
+
+### Sweeps while the cores were rebuilt
+
+Nine of 6,460 fresh seeds failed, on builds that changed between sweeps. The last 2,550 with their own workloads and faults all passed.
+
+| Seeds | Cause | Whose |
+| --- | --- | --- |
+| 1 | [A seat's other worker](patience.md#a-seats-other-worker) got no patience. | The product's, and a wrong status |
+| 2 | A job's only attempt was written off in a split. | The product's |
+| 1 | A task that was never acknowledged recalled no bystander, and stayed unknown until the deadline. | The product's |
+| 1 | A relay that was late while it had no workers made the count unknown when it froze. | The product's |
+| 1 | A node came back for a moment, which looks like a split. | A known issue |
+| 2 | A vacant seat may await a spare worker, and a blackout lengthens the wait after an outage. | The checker's |
+| 1 | A fleet that must answer whole had a worker too slow for its backlog. | The workload's |
+
+Another 1,200 seeds had only elections and workers' faults, and 8 failed. Six reset a paused worker's connection, which the checker dated from its thaw. One ended a wait 12 ms early, since two clocks
+had drifted. The last is left: a vote closed beside a seat whose last attempt was never acknowledged, which the checker allows only in a job with one attempt.
