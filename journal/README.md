@@ -107,6 +107,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Large values at speed](large-values-at-speed.md) | Large records leave SQLite, and large results leave the log. Seals are not stored in blocks. | Yes |
 | [Quiet rounds](quiet-rounds.md) | A small round has no seat table until it needs one, and no step goes through the open rounds. | Yes |
 | [Bundles](bundles.md) | Small rounds share their deal, their holds and their reports until they differ. | Yes |
+| [Rounds in columns](rounds-in-columns.md) | A job's like submits, openings and seals are logged and applied together, and history packs them. | Yes |
 | [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | The changes do. [Quiet rounds](quiet-rounds.md) outdate its figures |
 
 ## Operating

@@ -55,7 +55,7 @@ up to four times as far before the next. An overloaded leader admitted rounds on
 A gateway's backlog of descriptions counts as lag only after 3 s, so one job's burst no longer sheds another's starts. That was checked only on the fake clock.
 
 A whole search for garbage with 100,000 quiet rounds open takes 11 to 16 ms in the pure cores. Each round used to hold two empty lists, which the collector had to visit.
-Seat tables are still searched, and `tests/known/test_183_many_open_rounds.py` took 0.18 s on a busy host, from over a second.
+Seat tables are still searched, and a test with 65,536 open took 0.18 s on a busy host, from over a second.
 
 ## Slow judges
 
@@ -86,7 +86,9 @@ for either to show a gain. [Bug 160](bug-160-error-burst-stalls-leader.md) passe
 - **Larger entries,** of 600 openings and 750 seals, made steps of over 100 ms. They are back at 400 each.
 - **I took the elections for long steps,** and shortened those first. The timers' wall time, beside their CPU time, showed that the loop was waiting for another thread.
 
-## What is left
+## What was left
+
+[Rounds in columns](rounds-in-columns.md) took these up.
 
 - 10,000 rounds a second needs about 90 µs on the leader's interpreter. No function now has over 7%. Each round still has its own `Round`, sheet, label, command, three encodings of its seal and
   three history records, and is cold each time that it is touched. The next step is the trial's: columns for a bundle's state on the replicas, and one command for a batch.

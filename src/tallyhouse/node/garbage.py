@@ -3,7 +3,7 @@
 Python's own trigger is a burst of allocation, such as a new leader's, and it then walks everything made since
 the last one. That stalled a loop for up to 60 ms just when it was most needed.
 
-A search of the whole heap cannot be split. Quiet rounds are hidden from it, so 100,000 take about 15 ms. Seat
+A search of the whole heap cannot be split. Quiet rounds are hidden from it, so 100,000 take about 60 ms. Seat
 tables are not, so a large heap is searched only if it has stayed over the mark for so long that it may leak.
 """
 

@@ -3,6 +3,8 @@
 Such a result is about as large as its values, which the log already holds. Only a Collect or a plain mean of
 a few vectors is derived. One joins bytes and the other adds and divides in a fixed order, so every processor
 gets the same, and a checksum shows that it has.
+
+Likewise, news that many rounds have of their seats is logged once.
 """
 
 from collections import defaultdict
