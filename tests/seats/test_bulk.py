@@ -199,3 +199,15 @@ def test_rounds_open_in_bulk_beside_their_own_seats_that_wait(monkeypatch):
     bench.run(0.5)
     submit(bench, range(2, 602))
     assert max(Counter(each.started for each in bench.shards[1].machine.open.values()).values()) > 200
+
+
+def test_seals_in_bulk_yield_to_results_that_wait():
+    bench, workers = with_rounds(4000, "abc")
+    for worker in workers:
+        worker.tasks.sort(key=lambda task: task.round)
+    bench.shards[1].leader._paused_until = bench.now + 2.5
+    for start in range(0, 4000, 1000):
+        answer(bench, workers, slice(start, start + 1000))
+    bench.run(1)
+    first, *_ = sizes = Counter(round(seal.started + seal.elapsed, 4) for seal in bench.seals).values()
+    assert len(bench.seals) == 4000 and first < 300 and max(sizes) >= 800

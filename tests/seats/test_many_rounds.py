@@ -111,3 +111,14 @@ def test_jobs_take_turns_and_an_overdue_round_goes_first_in_its_job():
     while turns:
         taken.append(turns.take())
     assert taken == [round_key(*each) for each in [(1, 1), (2, 7), (1, 3), (1, 2), (1, 4)]]
+
+
+@pytest.mark.parametrize(("deadline", "wait_s", "skips"), [(45, 2, False), (45, 4, True), (5, 0.6, True)])
+def test_a_slow_jobs_looks_may_wait_longer_before_it_skips_a_start(monkeypatch, deadline, wait_s, skips):
+    bench = Bench(input=0, every=0.2, deadline=deadline)
+    bench.hire("abc", work_s=0.01, slots=8)
+    bench.run(1)
+    monkeypatch.setattr("tallyhouse.rounds.leading.looks.Looks.turn_wait_s", 0.0)
+    monkeypatch.setattr("tallyhouse.rounds.leading.looks.Looks.wait_s", lambda *_: wait_s)
+    bench.run(1)
+    assert bool(bench.shards[1].machine.jobs[1].skipped) == skips

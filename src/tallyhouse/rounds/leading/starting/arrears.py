@@ -11,7 +11,9 @@ from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import round_key
 
-BEHIND_S = 0.5  # for which its work may wait
+BEHIND_S = 0.5  # for which its work may wait,
+LOOK_SHARE = 1 / 15  # or a look this share of its deadline, since one that is overdue goes first,
+LONGEST_LOOK_S = 3.0  # up to this
 EXPLAINED_S = 3.0  # after a start was last held back, since such a job is in and out of arrears
 
 
@@ -31,7 +33,8 @@ class Arrears:
 
     def holds(self, job: Job) -> bool:
         """Whether the job must start no round now."""
-        is_behind = self._rounds.looks.wait_s(job.id) > BEHIND_S or self._has_seals_queued(job)
+        bearable_s = min(max(BEHIND_S, LOOK_SHARE * job.spec.deadline), LONGEST_LOOK_S)
+        is_behind = self._rounds.looks.wait_s(job.id) > bearable_s or self._has_seals_queued(job)
         is_held = is_behind or job.id in self._backed_up
         if is_held:
             self._held_at[job.id] = self._clock
