@@ -16,7 +16,7 @@ from tallyhouse.gateway.batches import Batch, as_batch
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import TICK_S
 
-LANES = 7
+LANES = 5
 WAIT_S = LANES * TICK_S
 LEAST_ROWS = 500  # in a tick, under which there is too little to save
 

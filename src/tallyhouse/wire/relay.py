@@ -70,7 +70,7 @@ MOST_SPACING_S = 0.2
 # this spacing or more, a relay answers each at the next tick, and otherwise writes a tick less often.
 REPLY_SPACING_S = 0.075
 BURST_WRITES = 3
-BUSY_GATHER_S = 0.01  # when results may gather for this long, outcomes too may wait for other frames
+BUSY_GATHER_S = 0.02  # when results may gather for this long, outcomes too may wait for other frames
 
 
 class LinkHello(Struct, kw_only=True):

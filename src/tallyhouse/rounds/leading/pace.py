@@ -23,7 +23,7 @@ from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import LEAD_BEAT_S, TICK_S, TICK_SLACK_S, job_of
 
-PACE_S = 0.016  # the longest between entries without ticks; a quiet shard logs sooner
+PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
 RESPITE_S = 1.0  # so there are none for this long
