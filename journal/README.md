@@ -93,6 +93,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Resting](resting.md) | Idle groups beat slowly, and chores share their wake-ups. | Yes |
 | [What a tick costs the replicas](steady-replicas.md) | Followers that a commit can do without sync in batches. The replicas take an eighth to a fifth less, and twelve other ideas gained too little. | Yes |
 | [An entry's cost](entry-cost.md) | One native call writes a record and its mark. A follower probes a late leader's node, and so need not wait out the timeout. | Yes |
+| [Where an answer's time goes](answer-time.md) | p99 is p50 plus 63 ms, so the calm path counts as much as failover. The tick stays at 24 ms, and starved replicas stand last. | Yes |
 | [A new leader's first second](new-leaders.md) | Rounds that may close are looked at first, and followers prepare what a leader's seals need. Why the replicas' CPU did not halve. | Yes |
 | [Failover](failover.md) | Garbage is collected in small steps, and the election timeout stays at 130 ms. | Yes, but a follower [no longer waits that long](entry-cost.md) for a silent node |
 | [Direct TLS](direct-tls.md) | Encrypting in bulk saves a tenth of a gateway. The aim was missed. | Yes |

@@ -11,6 +11,8 @@ are grouped by when they started. Each one's time is split at the result that ga
     delivery  from then until the reader had the seal
 """
 
+from collections import Counter
+
 import click
 import meter
 import numpy as np
@@ -26,10 +28,11 @@ def install():
     """In a driver's process."""
     from tallyhouse.drill.jobs import JobRun
 
-    hold = JobRun._hold
+    hold, skipped = JobRun._hold, Counter()
 
     def hold_noted(self, reader, seal, now):
-        key, start = seal.record.job_id << 32 | seal.round, self._start_of(seal.round)
+        skipped[self, reader] += seal.record.skipped
+        key, start = seal.record.job_id << 32 | seal.round, self._start_of(seal.round + skipped[self, reader])
         meter.note("read", self._job.number, seal.round, self.history.shard, key, start, seal.record.quorum)
         hold(self, reader, seal, now)
 
