@@ -41,10 +41,10 @@ from one run on each side. *Light* is `tools/storm/light.py --kill` on six cores
 | --- | --- | --- | --- | --- |
 | A relay takes an offer's delay from its start | Starts count from arrival, so every queue on the way made them late | Tasks begin late by | 11 to 13 ms | 8 |
 | A relay's lead over the tick follows its misses | The round trip included the wait to be read, so each early look asked for an earlier one | The lead, on loopback | Crept to 5 to 7 ms | Under 1.2, in a test |
-| A follower probes after 32 ms while entries are paced, and probes again | It waited 48 ms, and then 100 more after an answer | Silence before a frozen leader is given up | 68 ms | 53 to 58 |
+| A follower probes after 32 ms while entries are paced, and probes again | It waited 48 ms, and then 100 more after an answer | Silence before a frozen leader is given up | 68 ms at least | 53 to 58 |
 | A takeover does not await a node that was silent a beat before it | It asked for 120 ms of silence, which elections had come to beat. So it waited to find the node gone. | Rounds whose unsent tasks started late, and the worst (light) | 15, 179 ms | 5, 52 ms |
 | A new leader says so before its first proposal, and puts off far rounds' looks | Its first step built and looked at 32 tables | From leading to the first entry (light) | 78 to 97 ms | 21 to 25 |
-| Clients and standby relays are told who was voted out | Each waited out its own timeout | Their patience with a frozen node | 150 and 140 ms | 80 and 90 |
+| Clients and standby relays are told who was voted out | Each waited out its own timeout | Their timeouts for a frozen node, as set | 150 and 140 ms | 80 and 90 |
 | A switch's seats are adopted when its crowd ends, and a step greets 700 workers, not 1,500 | Graces stood still for 0.15 s of gathering, and long steps held up healthy shards | The greeted time's lag at the kill (light) | 328 ms | 126, 168 |
 | Readers' replies leave before the next proposal, and names are told ahead | A reply waited out the next entry, which logged thousands of names | Seal to reader on the failed shard (light) | 29, 65 ms | 17, 20 |
 | A returning follower gets a ration midway between entries | It was sent 4 MB at once | The longest commit as it returns | 72 ms | 32, before the move to midway |

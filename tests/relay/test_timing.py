@@ -7,6 +7,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.presence.relays import Rhythm
+from tallyhouse.gateway.seating import assignments
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.mesh import TICK_S
@@ -66,3 +67,12 @@ def test_a_relay_stays_with_a_node_that_was_voted_out_and_is_still_heard():
         machine.standby.gateway.standbys.note_deposed("old")
         machine.run(0.085)
     assert machine.active is old and not machine.relay.links.counters
+
+
+def test_the_seats_of_a_switch_are_adopted_as_soon_as_its_crowd_has_come(monkeypatch):
+    monkeypatch.setattr(assignments, "GATHER_ROWS", 4)
+    machine = Machine()
+    machine.ask(1, 4, wait_s=0.5)
+    machine.active.stalled, new = True, machine.standby
+    machine.until(lambda: machine.active is new)
+    assert machine.until(lambda: 1 in new.rounds and new.seats(1, "running")) < assignments.GATHER_S / 2
