@@ -91,9 +91,9 @@ three unknown seats of 2,000 raise its quorum by three results, which come withi
 | Inputs that wait for their rate | 187, 421 | 183, 166 | 29.6, 31.8 |
 | Inputs that wait for slots | 266, and no round complete at 6 nodes | 271, 178 | 59.0, 44.2 |
 
-The CPU is one run each on a busy host. Run one after the other, the sizes differed by 7 to 62% one way or 25% the other, and two runs of 3 nodes by up to twofold.
+The CPU is one run each on a busy host. Run one after the other, 24 nodes cost from 25% less than 3 to 62% more, and two runs of 3 nodes differed by up to twofold.
 So the tool now steps eight clusters of 3 beside the one of 24. It also warms up for 5 s and not 3, and its queued inputs differ.
-The last row's collapse had [another cause too](overload.md), which was mended at the same time. Cells alone made every round complete at 14 nodes.
+The last row's collapse had [another cause too](shared-slots.md), which was mended at the same time. Cells alone made every round complete at 14 nodes.
 
 **Cells of nodes were not built.** They would tie jobs and workers to three or five nodes, so that a rare tag or an idle cell would need a way across. These cells are only
 a shard's choice of where to deal, and any shard may still use any worker.

@@ -102,3 +102,32 @@ One 32-core host left these questions, since its fleet, relays and nodes share i
 1. Do nine nodes, whose leaders now only poll most gateways, keep every promise with 5,000 relays? It takes nine more machines for the fleet.
 2. What does the storm cost on three 8-core machines of its own? Five hold the fleet.
 3. Does every promise hold with the fleet on 100 machines? If so, does it on as near to 1,000 as can be had, when no node is starved?
+4. The first run of `wide-fleet` had one violation. Does sparing overdue workers cure it?
+
+Every node had 8 cores, and packets could have 60,000 bytes. Each row is one run, and no run is left out. Stolen time is what a machine's cores waited for their host, in all.
+
+| Scenario | Nodes, the fleet's machines | Built at | p50, p99 ms | Skipped | Cores: nodes, relays | Stolen, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm-machines`, before trays | One host | 23e315f | 924, 1,326 | 0 | 5.3, 5.4 | Under 25 | 0 |
+| `storm-machines` | One host | 3ed39f8 | 960, none | 1.6% | 5.8, 5.4 | 426 | **202** |
+| The same | One host | 3ed39f8 | 944, 1,794 | 0.5% | 5.4, 5.1 | 471 | **37** |
+| The same | One host | 3ed39f8 | 901, 1,108 | 0 | 4.9, 4.7 | 7 | 0 |
+| `storm`, `--relay 400` | 3, 5 | 71f7f81 | 876, 1,071 | 0 | 3.8, 2.2 | 8, 165, 15 | 0 |
+| `storm-machines` | 3, 100 | 71f7f81 | 965, 1,411 | 0 | 4.9, 8.4 | 12, 271, 76 | 0 |
+| `storm-machines` | 3, 497 | 71f7f81 | 970, none | 1.3% | 4.9, 16.3 | 303, 29, 117 | **29** |
+| `wide-fleet`, 18 shards | 9, 9 | "Test that a leader's own long steps" | 960, 1,259 | 0 | 23.9, 17.6 | Not read | **1** |
+
+**Every run that skipped a start was starved by its host.** On one host the violations were skipped starts, but for two against promise 4 that I did not see. Those printed came after the cut and after the relays' thaw.
+The earlier run with 166 violations did not recur on a quiet host, and is still untraced.
+
+**Again no more than 500 machines could be had, and again one node was starved.** It was needed for every majority once another was killed. That failover took 1.8 s, 29 seals were over a second late, and 35 were short.
+The three that the audit printed were in flight at the kill, and late by 1.04 to 1.10 s. So the second half of question 3 is still open. Nothing broke at any other fault.
+
+**The one violation on 5,000 relays** was a seat still unknown 2.21 s after its worker's death, where 2.2 is allowed. The worker got its task 1.3 s after dying, since a spaced link brings verdicts late, and
+[a wide round asks for no poll](bystanders.md#polls-and-cells) in its first 1.2 s. I had reckoned on 1.0 s. A gateway now gives a worker that has missed two beats only the seats that no other can take.
+
+### What keeps the p99 over 1,000 ms
+
+In the quiet run on one host about 600 rounds took longer, and the bound allows 150: 234 at the lost node, 169 at the cut, 105 when relays were killed and 86 at the two freezes.
+By the meter, a result takes 45 ms from its worker to its verdict when calm, of which the spacing is about 28. At the cut, tasks sent within about half a second of it have not been acknowledged.
+Their seats seem to be dealt again 0.4 to 0.7 s late, and are then owed. Leaving them silent in a wide round that has its floor should remove that burst. It was not tried.

@@ -34,6 +34,9 @@ Relays' cores at 8% of the calm load, one run each on a busy host. The budget of
 | The trimmed look | 0.329 | 0.27 |
 | And trays | 0.261 | 0.21 |
 
+At [full size](large-runs.md#with-polls-and-trays), with the trimmed look too, relays of 400 went from 3.1 cores to 2.2, on different machines. Relays of 40 went from 5.1 to 5.4 cores to 4.65 on a quiet host.
+On a starved one they took 5.1 and 5.4. That is less than the small runs promised, and the difference was not traced.
+
 ## Decisions
 
 - **The worker makes the page.** An older relay's `recv` drops the descriptor unseen, so no protocol's number changes. The other way round, the worker's event loop would have dropped it.
