@@ -116,15 +116,17 @@ Every node had 8 cores, and packets could have 60,000 bytes. Each row is one run
 | `storm-machines` | 3, 100 | 71f7f81 | 965, 1,411 | 0 | 4.9, 8.4 | 12, 271, 76 | 0 |
 | `storm-machines` | 3, 497 | 71f7f81 | 970, none | 1.3% | 4.9, 16.3 | 303, 29, 117 | **29** |
 | `wide-fleet`, 18 shards | 9, 9 | "Test that a leader's own long steps" | 960, 1,259 | 0 | 23.9, 17.6 | Not read | **1** |
+| The same | 9, 9 | 5ddf6c1 | 942, 1,279 | 0 | 25.0, 18.0 | 13 to 56 | 0 |
 
 **Every run that skipped a start was starved by its host.** On one host the violations were skipped starts, but for two against promise 4 that I did not see. Those printed came after the cut and after the relays' thaw.
 The earlier run with 166 violations did not recur on a quiet host, and is still untraced.
 
 **Again no more than 500 machines could be had, and again one node was starved.** It was needed for every majority once another was killed. That failover took 1.8 s, 29 seals were over a second late, and 35 were short.
-The three that the audit printed were in flight at the kill, and late by 1.04 to 1.10 s. So the second half of question 3 is still open. Nothing broke at any other fault.
+The three that the audit printed were in flight at the kill, and late by 1.04 to 1.10 s. So the second half of question 3 is still open.
 
 **The one violation on 5,000 relays** was a seat still unknown 2.21 s after its worker's death, where 2.2 is allowed. The worker got its task 1.3 s after dying, since a spaced link brings verdicts late, and
 [a wide round asks for no poll](bystanders.md#polls-and-cells) in its first 1.2 s. I had reckoned on 1.0 s. A gateway now gives a worker that has missed two beats only the seats that no other can take.
+The next run had no violation, though one run cannot show that so rare a one is gone. Both missed the p99, and `late_counted_share`, with 0.975 and 0.9797 against 0.98.
 
 ### What keeps the p99 over 1,000 ms
 
