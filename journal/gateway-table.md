@@ -67,9 +67,19 @@ The new builds also have other changes to leaders, links and failover, so only t
 **A node still starts two gateways.** One saves 0.6 core in all, but it takes twice as long over a lost node's workers, and p99 is the number.
 The wave costs 16% more than calm, where the aim was 10%.
 
-**The direct storm's p99 is far from 1,100 ms.** Up to half of a gateway's time there goes on system calls, since each worker must be written to about once a second, and read at each of its beats.
+**The direct storm's p99 still misses 1,100 ms.** Up to half of a gateway's time there goes on system calls, since each worker must be written to about once a second, and read at each of its beats.
 With two gateways a node they are the limit at the kill, in steps of 170 ms. With four, returners scatter each round over all eight, and leaders' entries take 80 to 120 ms.
 Four cost more even when calm, probably because they start late and workers are still being moved to them.
+
+So **direct workers without TLS no longer call for more gateways**, unless one is busy or has 15,000. With TLS, which was not measured, the limit is still 2,000.
+These are whole storms, audited, unmetered and in the order run. The host was contended, and more so for the runs with four, so they do not show a better p99. The saving agrees with the quiet runs above.
+
+| Gateways a node | Host's wait, s | Their cores | All nodes' cores | p99, ms | Complete | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 337 | 4.66 | 8.41 | 1,894 | 99.0% | 1,536, whose kinds I did not keep |
+| 2 | 36 | 2.95 | 5.70 | 1,161 | All | 0 |
+| 4 | 77 | 4.37 | 7.77 | 1,247 | All | 0 |
+| 2 | 33 | 3.07 | 5.91 | 1,250 | All | 0 |
 
 ## What did not work, and wrong guesses
 

@@ -1,9 +1,12 @@
 import socket
 
+import pytest
+
 from tallyhouse.errors import Unauthorized
 from tallyhouse.gateway.server import Server
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
+from tests.gateway.bench import Bench
 from tests.worker.hosts import eventually
 
 
@@ -23,3 +26,20 @@ def test_a_refusal_between_steps_does_not_reach_the_next_owner_of_its_number(tmp
         eventually(lambda: server._step() and door.streams._splitters[slot].rest)
     server.sockets.close(slot)
     server.sockets.stop_listening()
+
+
+@pytest.mark.parametrize(
+    ("tls", "strangers", "is_crowded"), [(True, 0, True), (False, 0, False), (False, 3, True)]
+)
+def test_only_direct_workers_with_tls_or_yet_to_be_greeted_crowd_a_gateway(
+    tmp_path, monkeypatch, tls, strangers, is_crowded
+):
+    asked, server = [], Server(LocalCluster(tmp_path, nodes=1, tls=tls).config("a"), 0)
+    server.sockets.close_all()
+    monkeypatch.setattr("tallyhouse.gateway.crowding.DIRECT_CONNECTIONS", 3)
+    monkeypatch.setattr("os.kill", lambda *signal: asked.append(signal))
+    server.core = Bench(workers=3).gateway
+    for connection in range(10, 10 + strangers):
+        server.core.connections.connect(connection, 0.0)
+    server._ask_for_siblings()
+    assert bool(asked) == is_crowded

@@ -10,7 +10,7 @@ import signal
 
 MORE_GATEWAYS = signal.SIGURG  # to the supervisor
 FIRST_GATEWAYS = 2
-DIRECT_CONNECTIONS = 2000  # each costs a system call for every frame, and they come in crowds
+DIRECT_CONNECTIONS = 2000  # with TLS, or yet to be greeted: they come in crowds when a node is lost
 WORKERS = 15_000
 BUSY_SHARE = 0.8  # of a core,
 BUSY_S = 3.0  # over this long, which outlasts taking in a lost node's relays
@@ -21,7 +21,7 @@ class Crowding:
         self._began, self._cpu_s = -math.inf, 0.0
 
     def is_crowded(self, direct: int, workers: int, cpu_s: float, now: float) -> bool:
-        """`direct` counts the connections that are not relays', and `cpu_s` is the process's so far."""
+        """`direct` is as DIRECT_CONNECTIONS counts them, and `cpu_s` is the process's so far."""
         is_busy = False
         if now >= self._began + BUSY_S:
             is_busy = cpu_s - self._cpu_s > BUSY_SHARE * (now - self._began)

@@ -101,8 +101,10 @@ class Server:
     def _ask_for_siblings(self) -> None:
         core = self.core
         workers = len(core.roster.hellos)
-        direct = len(core.connections.streams) - len(core.relays.hellos) - int(core.relays.is_relayed.sum())
-        if self._crowding.is_crowded(direct, workers, process_time(), monotonic()):
+        cheap = len(core.relays.hellos) + (core.relays.carried if self._config.server_tls() else workers)
+        if self._crowding.is_crowded(
+            len(core.connections.streams) - cheap, workers, process_time(), monotonic()
+        ):
             self._siblings = self._config.gateways
             os.kill(os.getppid(), MORE_GATEWAYS)
 
