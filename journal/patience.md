@@ -173,6 +173,9 @@ Three things started a wait again, and mending only the first would have changed
 | A session's first report dated every silent seat by its gateway's latest death. | It does so only for seats that the log has not dated, or if some worker came back and fell silent again with no leader told. |
 | Any gateway might have been lost with the last leader. | Each update carries a **briefing**, which a gateway gives to the next leader. Once exactly the same gateways have reported, none was lost. |
 
+A takeover also made every seat unknown until the gateways had reported. A seat that the last leader had given up now stays so, if the shard was unled for under 0.5 s.
+That is the likely cause of 18 findings that `many-slow-rounds.toml` still had at full size. It was not run again.
+
 The briefing also has the clock's recent stops, so there is one clock for all of a shard's leaders, and it stands still between them. `presence/succession.py` has the rules.
 
 | Question | Chosen | Why not the other |

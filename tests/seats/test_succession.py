@@ -136,3 +136,18 @@ def test_a_worker_that_had_just_joined_the_leaders_node_is_awaited_by_name():
     paused.connect("b")
     bench.run(1)
     assert outcome(bench) == [WHOLE]
+
+
+@pytest.mark.parametrize(("unled_s", "label"), [(0.1, "silent"), (1, "unknown")])
+def test_a_silent_seat_stays_so_during_a_takeover_unless_its_worker_had_time_to_return(unled_s, label):
+    bench = Bench(deadline=60, floor=0.1, attempts=1)
+    dead, *_ = bench.hire("abb")
+    bench.submit()
+    bench.run(0.5)
+    dead.freeze()
+    bench.run(3.5)
+    go_unled(bench, unled_s)
+    bench.nodes["a"].lag()
+    bench.elect()
+    bench.run(0.1)
+    assert bench.labels() == {"running": 2, label: 1}

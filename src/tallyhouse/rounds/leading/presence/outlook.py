@@ -38,6 +38,7 @@ class Outlook(NamedTuple):
     hearing: Hearing = Hearing()
     is_briefed: bool = False  # so that clock reaches back before this leader: see succession.py
     orphaned_at: float = math.inf  # and the latest that an earlier leader can have lost a gateway
+    is_seamless: bool = False  # so the last leader's verdicts stand
 
     def had_fault_since(self, time: float) -> bool:
         """Whether the shard has changed its leader, lost a gateway or been unable to hear."""

@@ -319,6 +319,7 @@ class Sessions:
             hearing=self.hearing,
             is_briefed=self._succession.is_briefed,
             orphaned_at=self._succession.lost_at,
+            is_seamless=self._succession.is_seamless,
         )
 
     def _briefing(self) -> Briefing:

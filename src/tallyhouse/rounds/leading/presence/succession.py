@@ -12,6 +12,7 @@ from collections.abc import Iterable
 
 from tallyhouse.rounds.leading.presence.gateways import Name, Session, checksum
 from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.stalls import FREEZE_S
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import Briefing
 
@@ -21,6 +22,7 @@ class Succession:
         """`logged_term` is of the last entry. `led_at` is minus infinity for a shard's first leader."""
         self.led_at = led_at
         self.is_briefed = False
+        self.is_seamless = False  # the last leader heard its gateways until a moment before this one led
         self.lost_at = led_at  # the latest that an earlier leader can have lost a gateway,
         self.missing_since = led_at  # or one whose workers are not all accounted for
         self._term, self._logged_term, self._hearing = term, logged_term, hearing
@@ -41,6 +43,7 @@ class Succession:
         if briefing.term < self._logged_term or briefing[:2] <= self._last[:2]:
             return False
         self._last = briefing
+        self.is_seamless |= briefing.heard_until > self.led_at - FREEZE_S
         return True
 
     def settle(self, sessions: Iterable[Session], horizon: float, clock: float) -> bool:

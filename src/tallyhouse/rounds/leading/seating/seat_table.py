@@ -411,13 +411,14 @@ class SeatTable:
             in_doubt |= self._parted & (attempts.taken | attempts.spent)
         in_doubt = (self.seats if outlook.outage else in_doubt) & ~union.queued
         doubted |= in_doubt & offered
+        awaited = self.waits.awaited(outlook)
         if outlook.taking_over:
-            doubted |= self.seats & ~(attempts.unsent | union.queued)
+            doubted |= self.seats & ~(attempts.unsent | union.queued | self.waits.given_up & taken)
         return Evidence(
             self.seats, self.fresh, self.failed, attempts.redealt, running, doubted, union.queued, offered,
             taken, attempts.spent, unclaimed=in_doubt & ~(offered | attempts.unsent),
             failed_for_good=self.failed_for_good,
-            awaited=self.waits.awaited(outlook) & (offered | ~attempts.unsent),
+            awaited=awaited & (offered | ~attempts.unsent),
         )  # fmt: skip
 
     def zones(self) -> dict[str, Bitmap]:

@@ -37,6 +37,8 @@ class _Inherited:
     orphans: Bitmap  # and these for the patience, as the log shows them with workers
     waits: list[Wait]  # from the log. Their seats count as orphans too, until the leader is briefed.
     reserved: Doubts
+    led_at: float
+    given_up: Bitmap | None = None  # by the last leader, once its verdicts are known to stand
 
     @property
     def unheard(self) -> Bitmap:
@@ -72,7 +74,7 @@ class Waits:
         self, orphans: Bitmap, gone: Bitmap, waits: list[Wait], reserved: Doubts, clock: float
     ) -> None:
         logged = gone | union(seats for *_, seats in waits)
-        self._inherited = _Inherited(clock, orphans | logged, orphans, waits, reserved)
+        self._inherited = _Inherited(clock, orphans | logged, orphans, waits, reserved, clock)
         self._plain.add(orphans, clock + self.patience)
         for since, is_closed, seats in waits:
             self._plain.add(seats, since + (self.grace_s if is_closed else self.patience))
@@ -176,6 +178,11 @@ class Waits:
             return 0
         return inherited.orphans & inherited.seats & ~(self._unheard.all | self._closed.all)
 
+    @property
+    def given_up(self) -> Bitmap:
+        """Those that no takeover puts in doubt, as of the last call of `awaited`."""
+        return self._inherited.given_up or 0 if self._inherited else 0
+
     def _still_inherited(self, inherited: _Inherited, outlook: Outlook) -> Bitmap:
         if outlook.is_briefed and inherited.waits:
             for since, is_closed, seats in inherited.waits:
@@ -185,10 +192,16 @@ class Waits:
             inherited.since = outlook.orphaned_at
             self.changed |= inherited.orphans
         hearing, greeted, since = outlook.hearing, outlook.greeted, inherited.since
+        if outlook.is_seamless and inherited.given_up is None:
+            then = min(greeted, inherited.led_at)
+            awaited = inherited.orphans | self._unheard.after(hearing.ran_out(self.patience, then))
+            awaited |= self._closed.after(hearing.ran_out(self.grace_s, then, minds_loss=False))
+            inherited.given_up, inherited.seats = inherited.seats & ~awaited, inherited.seats & awaited
         if since > hearing.ran_out(self.grace_s, greeted, minds_loss=False):
             return inherited.seats
         inherited.seats, inherited.reserved = inherited.unheard, Doubts()
         if inherited.seats and since > hearing.ran_out(self.patience, greeted):
             return inherited.seats
-        self._inherited = None
+        inherited.seats = 0
+        self._inherited = inherited if outlook.taking_over else None
         return 0
