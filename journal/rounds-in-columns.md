@@ -86,7 +86,31 @@ Followers now wait up to 400 ms longer for a leader with over 20,000 open, and i
 
 `map(timeout=)` waited for its withdrawn inputs' turns, behind any backlog. They are now sealed where they stand, as a restore leaves settled rounds in a queue.
 
-RESULTS
+## Results
+
+One run each, on 18 cores of the same kind of machine, while `many-slow-rounds.toml` ran on the other 14.
+
+| Load | Before | Now | Aim |
+| --- | --- | --- | --- |
+| `time_panels.py --rounds 150000`: Python | 4,863 | 10,043 | 10,000 |
+| HTTP | 4,239 | **7,540** | 10,000 |
+| The command line | 4,143 | 7,959 | 7,000 |
+| `slow_judges.py --open 100000` | 3,817, three elections | 5,002, every slot busy, no election, 1.4 GB a node | 4,500 |
+| With inputs of 16 KiB, for 70 s | 1,556, two elections | **3,044**, 45% of slots busy, no election, 1.8 GB a node | 4,500 |
+| With the leader killed at the peak | | 4,950. **Other jobs skipped 4 starts,** had 7 of 458 rounds not complete, and one of 3.13 s | 3 s |
+| Accepting 25,000 rounds of 16 seats, on an earlier build | 5.3 s | 4.2 s | 5 s |
+
+The columns differ in more than the build. The first had 8 cores, and two processes of judges, which could not have run more than about 13,000 tasks a second.
+The tool now gives that fleet four.
+
+After the kill, a new leader took 1,000 results an entry, beside 1,000 takeovers and 800 seals, and all jobs' results wait in one line. Those now yield to waiting results.
+With 70,000 open on four cores, other jobs' slowest round then took 1.09 s, and none was skipped. That cause is inferred, and was not traced at full size.
+
+**`many-slow-rounds.toml --tls` fails** in its first whole run at full size. It skipped 11.8% of starts, took 5.4 cores of 4 and 762 ms to fail over, and had 18 seats unknown past their patience.
+A trace at 0.6 of its size showed skips while the leader used a tenth of a core. Looks were rationed to 4 ms an entry for the sake of readers, and a job whose look had waited 0.5 s was in arrears.
+Slow rounds' seals no longer ration looks, and a look may wait a fifteenth of its deadline.
+
+[Bug 160](bug-160-error-burst-stalls-leader.md)'s script passed on 12 cores, with a gap of 1.3 s. It failed three times on four, where its eight processes of workers starve the nodes.
 
 ## What failed
 
