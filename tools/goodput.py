@@ -77,6 +77,8 @@ def measure(kind: str, jobs: int) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as folder:
         printed, rows = run_drill(kind, jobs, Path(folder))
         report = json.loads((Path(folder) / "report.json").read_text())
+    if re.search(r"BROKEN [^3]", printed):
+        print(printed[printed.index("BROKEN") :])
     sealed = [row for row in rows if row["status"] not in ("skipped", "missing")]
     timed = [
         row for row in sealed if 0 <= float(row["start_s"]) + float(row["answer_ms"]) / 1000 < DURATION_S

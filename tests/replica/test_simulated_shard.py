@@ -289,6 +289,29 @@ def test_the_lead_does_not_go_round_and_round_when_whoever_leads_is_starved():
         assert len(starve(story, lambda: filter(None, [story.leader]), 40)) <= 4  # not one every 5 s
 
 
+@pytest.mark.parametrize("is_strained", [False, True])
+def test_only_a_strained_leader_outlasts_a_stall_of_a_third_of_a_second(monkeypatch, is_strained):
+    with story_of(0, rest_after_s=999) as story:
+        monkeypatch.setattr("tallyhouse.rounds.leading.starting.overload.Overload.is_strained", is_strained)
+        story.world.clock.run(1)
+        (leader := story.leader).hold_up(REPLICA, 0.33)
+        story.world.clock.run(0.5)
+        assert (story.leader is leader) == is_strained
+
+
+def test_an_overloaded_leader_does_not_hand_over_to_followers_with_no_cpu_to_spare(monkeypatch):
+    saturated = property(lambda strain: True, lambda strain, _: None)
+    monkeypatch.setattr("tallyhouse.replica.strain.Strain.is_saturated", saturated, raising=False)
+    with story_of(0, rest_after_s=999) as story:
+        starved = story.leader
+        story.world.clock.run(6)
+        monkeypatch.setattr(
+            "tallyhouse.replica.shard.ShardApp._follows_a_pressed_leader",
+            property(lambda app: not app.leading),
+        )
+        assert starve(story, lambda: [starved], 4) == [starved]
+
+
 def test_nodes_that_rest_are_whole_at_every_moment():
     with story_of(0) as story:
         story.world.clock.run(5)
