@@ -41,6 +41,7 @@ I had meant to leave the first rounds' race alone, as a brief one. It is not: a 
 So until its claim is back, or for 0.1 s, a line takes only its shard's part of the free slots. A job whose rounds have time to spare may always take one round's.
 
 On real processes, one run each, the three `map`s went from 11 complete of 36 to all, and with a fan-out of 12 from 3 of 9 to all.
+The 14 shards now complete every round, with cells as well.
 
 ## The cost
 

@@ -59,6 +59,10 @@ A model with one queue, where rounds open 0.4 s ahead and take 0.8 s. Each cell 
 On a quiet 32-core virtual machine, 34 s of the tool's load with no audit gave 319,000 results a second at 350 jobs, 338,000 at 600 and 277,000 at 1,400. No seal was late, and there was no election.
 [The manual](../docs/overload.md#limits) has the tool's own figures.
 
+One of the tool's four runs at 1,200 jobs had 277 late seals and broke promise 1, while its fleet lagged by 0.7 s. The tool did not then print which rule.
+A run with three busy loops on each of its cores finished nothing on time, and broke one rule of promise 1: 1.3 million results had no outcome when the drill ended. It found no receipt lost or doubled.
+That is the likely rule in the first too. Neither was traced.
+
 **Goodput at four times capacity is 82% of the peak, and the aim was 90%.** The drill submits an input for every start, skipped or not. By a profile, those 700 calls a second and the looks at their starts take about 0.2 of the two cores.
 The profile is flat. Submits to many jobs would have to share a call.
 
