@@ -70,7 +70,7 @@ The held run skipped no start, where it had skipped 1.2%. It has one gateway a n
 
 ## The tick
 
-Both are built: see "Tick every 16 ms", which "Tick every 24 ms again" replaces. On the calm load the shorter one took 8 ms from p50, and added 0.56 core to 3.0.
+Both are built: see commit 5adcf045, which e591e745 replaces. On the calm load the shorter one took 8 ms from p50, and added 0.56 core to 3.0.
 The audited pair shows more gain and less cost, but its second run had the quicker host: its fleet took 7% less CPU. Every relay would also write half as often again.
 So it stays at 24, at which the calm load alone has a p99 of about 918.
 

@@ -16,7 +16,7 @@ boto3 and openai, with servers on loopback. The right answer is a fork's, or the
 | Run the script again, as `multiprocessing` does | 106 right. But 4 crashed on their own earlier work, such as a folder or a row, and 2 wrote a log's line twice with no error. Every request at the top level is sent again, and a notebook or a test has no script. |
 | Run again only the statements that the handler needs | Not built. It still reads code to choose them. `Client(key=fetch())` repeats a request, and no audit hook sees one from native code. |
 | Compare, and refuse on a difference | Not built. Importing PyTorch and loading a model left about 600 differences from one fresh import, nearly all of them noise. |
-| Compare every module with one fresh import, and copy what differs (commit "Try comparing every module with a fresh import") | 22 right of the 29 on real libraries that there then were, 5 failed or refused, and 2 wrong in silence. It copied addresses and hashes, and one start took 63 s. It also trusts each later import of the program's own modules to be like the first, which an edited data file breaks. |
+| Compare every module with one fresh import, and copy what differs (commit df6e3d05) | 22 right of the 29 on real libraries that there then were, 5 failed or refused, and 2 wrong in silence. It copied addresses and hashes, and one start took 63 s. It also trusts each later import of the program's own modules to be like the first, which an edited data file breaks. |
 | Compare only the libraries that the program names, with two fresh imports | Chosen. 108 right, 3 refused with the cure, and 1 failed task. |
 
 The refused three use a module's SQLite connection, `hash`, and an exporter's thread. The fourth unpickles a class of the script's that it never names.

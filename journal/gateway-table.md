@@ -88,7 +88,7 @@ These are whole storms, audited, unmetered and in the order run. The host was co
 - **Huge pages** for the heaps of all a node's processes, in case the cold cost was in page tables: 0.74 and 0.78 core against 0.75 and 0.79. Those figures may include making the pages, which stalled the nodes.
 - **Prefetching** the columns before each pass over results or holds: 1% of a cold replay. Not kept.
 - **Grouping results by index instead of by copying**: nothing, even in the flood.
-- **Telling a closing round of every lost seat in the same step** ("Describe a wide round again only for its unanswered seats") raised the wave's descriptions from 4,376 to 7,570, hence the limit above.
+- **Telling a closing round of every lost seat in the same step** (865aebec) raised the wave's descriptions from 4,376 to 7,570, hence the limit above.
 - **1,000 frames to a dispatch**, not 3,000, for shorter steps: the direct p99 was 1,468 ms against 1,376. Not kept.
 - **Cheaper greetings** again gave less than I hoped: about a fifth. What is left is about 12 µs a worker in some thirty places, of which its signature is the largest.
 

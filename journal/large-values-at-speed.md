@@ -55,6 +55,21 @@ The leader still sends each input to two followers and up to three gateways, and
 
 Four such clusters at once on a 32-core machine, with the bulky pace, gave by Python, HTTP and the command line: 287, 215 and 225; 27, 7.5 and 8.7; 697, 372 and 469; 58, 27 and 33. They shared one disk, and had no baseline beside them.
 
+### With spare cores
+
+The bulky pace is back, at 4 ms, for shards with under 10,000 results a second. Its own gain was not timed again. These are three alternating runs on 32 cores, in rounds a second.
+The first pair had a starved host. Each run is short, from 40 to 1,500 rounds, so starting counts for much.
+
+| Load | Python, 5c343fb | Now | HTTP, 5c343fb | Now | Command line, 5c343fb | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64 KiB inputs | 176; 313; 342 | 559; 816; 846 | 143; 245; 249 | 212; 324; 333 | 126; 212; 215 | 243; 390; 387 |
+| 1 MB inputs | 30; 34; 35 | 39; 72; 73 | 17; 17; 17 | 18; 24; 25 | 14; 20; 20 | 25; 30; 28 |
+| 64 KiB values | 119; 150; 144 | 223; 291; 274 | 68; 121; 117 | 170; 186; 185 | 78; 111; 117 | 198; 204; 194 |
+| 1 MB vectors | 14; 16; 14 | 24; 26; 27 | 5.6; 5.8; 5.8 | 6.2; 6.4; 6.1 | 5.3; 5.4; 5.2 | 5.6; 6.1; 6.3 |
+
+**Two of the twelve medians doubled.** With 1 MB inputs the interpreter takes 40% of all CPU, as an entry holds only one to three rounds. The kernel takes 33%, and copies in memory 10%.
+Over HTTP and the command line, a vector's JSON takes 22 ms to write, and the timing script about 40 to read.
+
 ## Small rounds: why seals are not stored in blocks
 
 History took a third of a leader's CPU at 6,000 small rounds a second, and 12% of its time with the interpreter. Alone, a round's three rows take 33 µs, of which its key's row takes 12 to 16.

@@ -80,8 +80,8 @@ Under the light fleet a wave and flood take 1.46 and 1.60 cores, against 1.22 an
 
 | Idea | Replicas' CPU | Verdict |
 | --- | --- | --- |
-| No entry at a tick whose results can close no round | About -2% at the full load, and -4% at 300 and 40 jobs, in one run each | It passed over 4, 13 and 35% of ticks, since rounds open and submits come too. Followers then need a beat in its place, and receipts are later. Built in "Log no entry at a tick whose results can close no round", and replaced. |
-| Links read into one buffer | 0, 0, +1% | TLS's calls of `malloc` left the profile, and the next ones ran cold instead. Built in "Read links into one buffer, and keep their decoders", and replaced. |
+| No entry at a tick whose results can close no round | About -2% at the full load, and -4% at 300 and 40 jobs, in one run each | It passed over 4, 13 and 35% of ticks, since rounds open and submits come too. Followers then need a beat in its place, and receipts are later. Built in d2d402d4, and replaced. |
+| Links read into one buffer | 0, 0, +1% | TLS's calls of `malloc` left the profile, and the next ones ran cold instead. Built in 9dad3fd8, and replaced. |
 | Beats and chores run early, when the process is awake anyway | 0, +1, +1% | **I had thought that wake-ups were the cost.** It is the code that they run. |
 | With that, a leader sleeps from its commit to the next tick | -2, +2, +1% | |
 | A follower steps without a turn of the loop, and links make fewer calls | -1, +1, -1% | |

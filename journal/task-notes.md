@@ -70,12 +70,38 @@ shared those three cores. Spend was exact in both runs: 30,092 and 30,126.
 | Deadline of an hour, idle, at twice the load | 62, 198, 40 | 201, 218, 76 |
 | Deadline of an hour, saving, likewise | 190, 53, 52 | 213, 198, 100 |
 
-So the saves are not free for others: they add about 15 ms, which is less than one tick. The spell at 200 ms is the shard's stretch on full cores: it went once that was held at 1.
+So the saves were not free for others: they added about 15 ms, which is less than one tick. The spell at 200 ms is the shard's stretch on full cores: it went once that was held at 1.
 
-Two guesses at the 15 ms were built, and neither was kept. Each ran once, on two cores of a busy host, with the stretch held at 1. The cause is still not traced.
+Two guesses at the 15 ms were built, and neither was kept. Each ran once, on two cores of a busy host, with the stretch held at 1.
 
 | p50 in ms, for 4 s each | Idle | Saving |
 | --- | --- | --- |
 | As it is | 43, 38, 47 | 53, 54, 63 |
 | An entry of notes alone does not put off the next entry | 51, 50, 57 | 72, 72, 60 |
 | Also, a gateway that has only notes gathers for 3 ms, not 14 | 36, 36, 47 | 53, 53, 58 |
+
+## The 15 ms, traced
+
+A shard chose its pace by its oldest round and its count of rounds. So a thousand long rounds made it log 24 ms apart, and its gateways step 14 ms apart.
+With idle tasks those waits had usually run out when a quick round came. Notes kept starting them afresh, so each hop of that round waited for half of one. Both guesses above had left that pace in place.
+
+While a job whose last round took under 0.2 s has a round, the pace now follows only the shard's rate of results. Keeping that pace for some seconds after each quick round was rejected on paper:
+a shard with 1,300 other results a second would log every 3 ms.
+
+| p50 in ms, two cores of a busy host, 5 s each | Idle | Saving |
+| --- | --- | --- |
+| Before | 49, 49 | 73, 53 |
+| A quick job's own pace, and a gateway's pause that an update can end | 28, 29 | 58, 47 |
+| Also, a stream of notes goes every 50 ms, and free slots alone are reported less often | 29, 30 | 43, 37 |
+
+A lone round on an idle cluster took 25 ms there. What is left on two cores is their sharing, as the saves take 0.4 core. Three runs on 32 cores, with two spells of 4 s in each:
+
+| ms | Idle | Saving |
+| --- | --- | --- |
+| p50 | 21.7, 22.2, 20.5, 20.4, 19.9, 20.5 | 22.3, 22.4, 22.5, 22.6, 20.4, 23.5 |
+| p99 | 43, 32, 32, 30, 38, 31 | 34, 37, 31, 33, 33, 33 |
+
+**It costs CPU.** On the two cores the nodes went from 0.8 to 1.3 while saving, since the gateway steps for every note while a quick round is open.
+
+The quicker pace also showed an older bug. A panel's seats reach a gateway in one order for each tag, and the second order had all of them reported as waiting before any was tried.
+Their slots then looked free, and in a test, rounds started too soon and sealed `short`. A tick's wait had usually let the next report correct it.

@@ -1,4 +1,22 @@
-"""Timings and sizes. Safety depends on none of them."""
+"""Timings and sizes. Safety depends on none of them.
+
+- Beat: 40 ms.
+- Added to the beat and to each silence below, while a group rests: 160 ms for a shard, and 60 ms for the
+  catalog.
+- Election after silence: 130 to 220 ms, by rank. Slow nodes rank last, and a replica that is short of CPU or
+  disk waits 120 ms more.
+- Election when the leader's whole node is silent: As after a reset, once its front and gateways have ignored
+  a probe: 68 ms, or 52 on a busy shard, and three round trips. Not while starved, nor for 5 minutes after a
+  false alarm.
+- Election after the leader's connection resets: Up to 34 ms, by rank, and 45 more if it is short of CPU or
+  disk. Replicas that still hear the leader refuse.
+- A leader with over 20,000 rounds open: Gets 5 ms more for each further 1,000, up to 400 ms, unless its
+  connection resets.
+- A leader without a quorum steps down: 300 ms, or up to 700 ms while it is starved. 1.5 s more if it waits
+  for a starved follower, and the others are gone.
+- A starved leader hands over: Once it has led for 5 s.
+- A leader whose disk is behind its followers' hands over: 250 ms.
+"""
 
 from dataclasses import dataclass
 
