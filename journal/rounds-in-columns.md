@@ -112,6 +112,9 @@ Slow rounds' seals no longer ration looks, and a look may wait a fifteenth of it
 
 [Bug 160](bug-160-error-burst-stalls-leader.md)'s script passed on 12 cores, with a gap of 1.3 s. It failed three times on four, where its eight processes of workers starve the nodes.
 
+With those two changes, a second run gave 9,601, 7,979 and 8,495 rounds a second by the three interfaces, and took the burst in 4.0 s. In two kills at the peak, other jobs lost nothing, and their slowest rounds took 0.70 and 0.84 s.
+`many-slow-rounds.toml` **still fails**: 1.2% of starts skipped, 5.1 cores, 647 ms to fail over, and 20 seats unknown too long.
+
 ## What failed
 
 - **Prefetching.** A native call touched each batch's rounds, sheets and inputs ahead of the passes. Two runs took 107 µs a round, against 92 without. Finding them in their tables is itself most of the misses.
