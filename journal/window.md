@@ -61,7 +61,17 @@ On a quiet 32-core virtual machine, 34 s of the tool's load with no audit gave 3
 
 One of the tool's four runs at 1,200 jobs had 277 late seals and broke promise 1, while its fleet lagged by 0.7 s. The tool did not then print which rule.
 A run with three busy loops on each of its cores finished nothing on time, and broke one rule of promise 1: 1.3 million results had no outcome when the drill ended. It found no receipt lost or doubled.
-That is the likely rule in the first too. Neither was traced.
+That is the likely rule in the first too: the drill waits only 10 s for the last outcomes. Six more runs were starved for 25 to 50 s and audited, and none lost or doubled a receipt, or changed an outcome.
+
+| The drill's wait | Runs | Results left with no outcome |
+| --- | --- | --- |
+| 10 s | 3 | 352,194, 386,551 and none |
+| 80 s | 3 | None, after 2, 16 and 19 s |
+
+Two others were cut off during their audits. One of them had the longer wait, and every outcome after 24 s.
+
+**The backlog ends with the overload, and not with the starvation.** In two runs it grew to 750,000 and 800,000 results while rounds sealed complete again, and some waited 100 s. Most that waited over a minute were refused as `too_old`.
+By reading, late work goes behind fresh work, and results just woken go ahead of older ones, so the oldest may get no turn. That is not fixed.
 
 **Goodput at four times capacity is 82% of the peak, and the aim was 90%.** The drill submits an input for every start, skipped or not. By a profile, those 700 calls a second and the looks at their starts take about 0.2 of the two cores.
 The profile is flat. Submits to many jobs would have to share a call.
