@@ -13,7 +13,7 @@ from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
 from tallyhouse.wire.mesh import SeatNote, round_key
 
-FORMAT = 6  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
+FORMAT = 7  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
