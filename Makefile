@@ -29,14 +29,17 @@ SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py
 	tests/operations/test_large_states.py
 # 690 of its workers share one process, which needs most of a core to keep their beats.
 LONE_TEST := tests/promises/test_faults.py::test_a_wave_of_silence_then_nearly_all_then_a_new_fleet
+# It times one search of a large heap, which a busy neighbour slows.
+COLLECTION_TESTS := tests/node/test_collections.py
 test-speed: .venv/.dev
 	$(BIN)/$(PYTEST) -n $(call one_for_each,5) -m slow $(SPEED_TESTS)
 	$(BIN)/$(PYTEST) $(LONE_TEST)
+	$(BIN)/$(PYTEST) $(COLLECTION_TESTS)
 
 # These run real processes, with cores to spare.
 test-processes: .venv/.dev
 	$(BIN)/$(PYTEST) -n $(SPARING) -m "slow and not idle" --deselect $(LONE_TEST) \
-		$(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) $(EXAMPLE_TESTS) tests/known)
+		$(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) $(COLLECTION_TESTS) $(EXAMPLE_TESTS) tests/known)
 
 # These wait for minutes, and need almost no CPU.
 test-idle: .venv/.dev

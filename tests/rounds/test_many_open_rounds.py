@@ -1,14 +1,10 @@
 """No step of a leader goes through a job's open rounds, which would outlast an election."""
 
-import gc
 import sys
-import time
 
 import pytest
 
 from tallyhouse import values
-from tallyhouse.consensus.tuning import Tuning
-from tallyhouse.replica.starvation import burden_s
 from tallyhouse.rounds.leading.open_rounds import ENTRY_TOUCHES
 from tallyhouse.rounds.replicated import cancels
 from tallyhouse.rounds.replicated.entry import CheckedSubmit, decode_entry
@@ -99,18 +95,3 @@ def test_a_step_is_no_longer_with_ten_times_the_open_rounds():
     few, many = with_open_rounds(400), with_open_rounds(4000)
     for name, step in STEPS.items():
         assert lines_run(lambda: step(many)) < 1.5 * lines_run(lambda: step(few)), name  # noqa: B023
-
-
-@pytest.mark.slow
-def test_a_full_collection_does_not_outlast_the_wait_for_a_leader_with_many_open_rounds():
-    def collect():
-        began = time.thread_time()
-        gc.collect()
-        return time.thread_time() - began
-
-    gc.freeze()  # what other tests have left
-    try:
-        shard = with_open_rounds(65_536).shard
-        assert min(collect() for _ in range(3)) < Tuning().election_s + burden_s(len(shard.machine.open))
-    finally:
-        gc.unfreeze()
