@@ -11,6 +11,7 @@ from time import monotonic
 from typing import Any, NamedTuple
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from tallyhouse.catalog.commands import NoteTokens
 from tallyhouse.cluster.tasks import Beats
@@ -33,6 +34,7 @@ from tallyhouse.wire.mesh import (
     Lead,
     NewView,
     Probe,
+    Revoked,
     Update,
     ViaFollower,
     WorkerCounts,
@@ -54,6 +56,8 @@ _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # 
 
 log = logging.getLogger(__name__)
 
+_Notice = Lead | NewView | Revoked | Update | WorkerCounts | Probe | ViaFollower
+
 
 class _Aim(NamedTuple):
     addresses: list[str]
@@ -64,11 +68,11 @@ class _Aim(NamedTuple):
 class Mesh(Handler):
     """The role picks the groups: a watcher attaches to the catalog, a replica to its own group too."""
 
-    notices = Lead | NewView | Update | WorkerCounts | Probe | ViaFollower
+    notices = _Notice
 
     def __init__(self, config: NodeConfig, role: str, index: int = 0) -> None:
         self.config = config
-        self.view = config.view()
+        self.view = config.view()  # with any later revocations that a shard's replica has told of
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
         self.obstacles: dict[str, str] = {}  # by node: what an operator must mend before a link can open
         self.stalls = Stalls()  # a gateway or a replica puts its core's here
@@ -82,6 +86,7 @@ class Mesh(Handler):
         self._aims: dict[tuple[int, str], _Aim] = {}  # of each dialer
         self._reached_at: dict[str, str] = {}  # by node: the address at which it last answered
         self._own_born = {index: self.view.born.get(index, 0)} if role == "replica" else {}
+        self._revoked: dict[str, int] = {}  # as in Revoked
         self._noted: set[Token] = set()  # those that the catalog has been told of, in this epoch
         self._noting: asyncio.Task[None] | None = None
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
@@ -121,12 +126,21 @@ class Mesh(Handler):
                 task.cancel()
 
     def learn(self, view: View) -> None:
-        if view.version > self.view.version:
+        if view.version <= self.view.version:
+            view = self.view
+        later = {id for id, version in self._revoked.items() if version > view.version}
+        if later := later.difference(view.revoked):
+            view = replace(view, revoked=[*view.revoked, *sorted(later)])
+        if view is not self.view:
             if epoch(view.version) != epoch(self.view.version):
                 self._noted = set()
             self.view = view
             self._redial()
             self.on_view(view)
+
+    def revocations(self) -> dict[str, int]:
+        """As in Revoked."""
+        return {id: max(self.view.version, self._revoked.get(id, 0)) for id in self.view.revoked}
 
     def born(self, group: int) -> int:
         """Which shard of that number it means. A replica stays with the one that its files belong to."""
@@ -201,9 +215,7 @@ class Mesh(Handler):
         self._depose(group, link)
         self.on_closed(group, link)
 
-    def notice(
-        self, link: Link, message: Lead | NewView | Update | WorkerCounts | Probe | ViaFollower
-    ) -> None:
+    def notice(self, link: Link, message: _Notice) -> None:
         group = link.greeting.group
         if isinstance(message, Lead):
             self._jams[link], self._strains[link] = message.jam, message.strain_s
@@ -211,6 +223,10 @@ class Mesh(Handler):
                 link.beat()
         if isinstance(message, NewView):
             self.learn(message.view)
+        elif isinstance(message, Revoked):
+            for id, version in message.tokens.items():
+                self._revoked[id] = max(version, self._revoked.get(id, 0))
+            self.learn(self.view)
         elif isinstance(message, Probe):
             link.send(message)
             if message.heard:

@@ -22,7 +22,7 @@ from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.api import OnBehalf, ToLeader
 from tallyhouse.wire.calls import ForceRecover, JobCall, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
-from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead
+from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead, Revoked
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, listen_as_group
 
 HAND_OVER_S = 3.0
@@ -50,6 +50,7 @@ class Server(Handler):
         self._listening_since = 0.0  # as leader, and without a stall of its own
         self._unheard: set[Link] = set()
         self._rested: set[Link] = set()  # that were last told so
+        self._revoked: dict[str, int] = {}  # what every link has been told, as in Revoked
         self._called_at: dict[Link, float] = {}
         self._listened_s: dict[Link, float] = {}  # in vain, as leader, leaving out its own stalls
         nodes, service = self.mesh.view.groups[group], self.app.service
@@ -66,6 +67,7 @@ class Server(Handler):
         )
         self.mesh.stalls = self.host.stalls
         self.host.set_slowness(self.mesh.view.slowness)
+        self._spread_revocations()
 
     def set_view(self, view: View) -> None:
         self.mesh.learn(view)
@@ -92,6 +94,8 @@ class Server(Handler):
         ]:
             old.close()
         self.links.add(link)
+        if self._revoked:
+            link.send(Revoked(self._revoked))
         self.mesh.hurry(link.greeting.node)
         self._tell(link)
         self.app.opened(link)
@@ -150,6 +154,7 @@ class Server(Handler):
             if self.app.service.needs_purge:
                 self.app.service.needs_purge = False
                 self.host.purge(now)
+            self._spread_revocations()  # the view's trial may have ended
             for link in list(self.links):
                 if now - link.sent > PROBE_S / 2:
                     link.beat()
@@ -182,6 +187,19 @@ class Server(Handler):
         for link in list(self.links):
             if refusal := _refusal_of(link.greeting, view):
                 link.close(refusal)
+        self._spread_revocations()
+
+    def _spread_revocations(self) -> None:
+        """A link keeps its order, so no task or reply reaches a process that knows of fewer than this one.
+
+        The catalog's replicas send whole views. A view that is on trial may be another cluster's.
+        """
+        known = {} if self.group == CATALOG else self.mesh.revocations()
+        if known != self._revoked and self.config.requires_checksum:
+            news = {id: version for id, version in known.items() if id not in self._revoked}
+            self._revoked = known
+            for link in self.links if news else ():
+                link.send(Revoked(news))
 
     def _send(self, node: str, message: Message) -> None:
         if link := self.mesh.links.get((self.group, node)):
