@@ -62,6 +62,7 @@ class Stored(Struct):
     last_deleted: int | None = None  # no job with a higher id has gone. None until a create first has `seen`.
     unlisted: list[int] = []  # shards that may have jobs whose names a forced recovery lost
     audit: list[AuditEvent] = []  # as of the snapshot; `Catalog.audit` is current
+    issues: dict[str, bytes] = {}  # by token id: the request that issued it
 
 
 class Catalog:
@@ -235,13 +236,16 @@ class Catalog:
         token = TokenInfo(
             id=call.id, role=call.role, note=call.note, team=call.team, max_priority=call.max_priority
         )
-        tokens = self.stored.tokens
+        stored, tokens = self.stored, self.stored.tokens
         is_new = token.id not in tokens
         if is_new and len(tokens) >= TOKENS:
             raise Overloaded(f"the limit of {TOKENS:,} tokens has been reached; a fleet can share one")
-        if tokens.setdefault(token.id, token) != token or token.id in self.stored.view.revoked:
+        is_anothers = not is_new and stored.issues.get(token.id, b"") != call.request
+        if is_anothers or tokens.setdefault(token.id, token) != token or token.id in stored.view.revoked:
             raise Conflict(f"the token id {token.id!r} has been used; choose another")
         if is_new:
+            if call.request:  # which entries before format 6 lack
+                stored.issues = stored.issues | {token.id: call.request}
             self.audit.record(call.author, f"issued {token.role} token", token.id, token.team)
 
     def _revoke(self, id: str) -> None:

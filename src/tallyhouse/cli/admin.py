@@ -32,6 +32,7 @@ from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.text import counted, printable
 from tallyhouse.wire import api
+from tallyhouse.wire.calls import new_request
 from tallyhouse.wire.calls import Call
 
 POLL_S = 0.5
@@ -187,7 +188,9 @@ def issue(
     if out and (out.exists() or not out.parent.is_dir()):
         raise Invalid(f"{out} must be a new file in a folder that exists")
     admin, token_id = load_profile(profile), token_id or secrets.token_hex(6)
-    call = api.IssueToken(id=token_id, role=role, note=note, team=team, max_priority=max_priority)
+    call = api.IssueToken(
+        id=token_id, role=role, note=note, team=team, max_priority=max_priority, request=new_request()
+    )
     text: str = _call(admin, call, str)
     if out:
         write_profile(out, replace(admin, token=text))

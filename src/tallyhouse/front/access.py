@@ -8,7 +8,7 @@ from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Forbidden
 from tallyhouse.model.audit import Author
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import ChangeJob, Submit, SubmitMany, TakeTurn
+from tallyhouse.wire.calls import ChangeJob, Submit, SubmitMany, TakeTurn, new_request
 
 
 def role_for(call: api.ApiCall) -> str:
@@ -38,7 +38,8 @@ def as_made_by(caller: Token, call: api.ApiCall) -> api.ApiCall:
     match call:
         case api.Forward(call=ChangeJob() as change):
             _check_priority(caller, change.spec.get("priority"))
-            return replace(call, call=replace(change, author=author_of(caller)))
+            only_looks = change.until == 0 and change.actions == ["cancelled"]  # as a cancel's first step
+            return replace(call, call=replace(change, author=None if only_looks else author_of(caller)))
         case api.OpenJob() if call.spec is not None:
             if call.spec.team not in ("", caller.team):
                 raise Forbidden("a job belongs to the team of the token that creates it; name no team")
@@ -46,7 +47,9 @@ def as_made_by(caller: Token, call: api.ApiCall) -> api.ApiCall:
             return replace(call, spec=replace(call.spec, team=caller.team), author=author_of(caller))
         case api.CountLive():
             return replace(call, viewer=caller.viewer)
-        case api.IssueToken() | api.RevokeToken() | api.AddNode() | api.RemoveNode():
+        case api.IssueToken():
+            return replace(call, author=author_of(caller), request=call.request or new_request())
+        case api.RevokeToken() | api.AddNode() | api.RemoveNode():
             return replace(call, author=author_of(caller))
     return call
 

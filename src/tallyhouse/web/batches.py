@@ -37,7 +37,7 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
         version = await _version(x, job, unnamed)
     for submit in unnamed:
         submit.version, submit.is_chosen = version, x.body.version in (None, NO_VERSION)
-    taken = await x.site.caller(job.id).submit_many(SubmitMany(job=job.id, submits=submits), x.shard_of(job))
+    taken = await x.caller(job).submit_many(SubmitMany(job=job.id, submits=submits), x.shard_of(job))
     rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
     return encode(Batch(rounds, taken.sealed, None if version == UNDECIDED else version or NO_VERSION))
 

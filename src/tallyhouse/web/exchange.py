@@ -17,7 +17,7 @@ from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
 from tallyhouse.wire.api import ApiCall, Forward, Forwarded
-from tallyhouse.wire.caller import Ask
+from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import FindVersions, ReadSeals, Submit, SubmitMany
 from tallyhouse.wire.transport.link import decoder
 
@@ -98,13 +98,17 @@ class Exchange:
     async def ask(self, call: ApiCall) -> Any:
         return await self.site.front.answer(self.token, call)
 
+    def caller(self, job: JobInfo) -> Caller:
+        """Each token has its own, since a Caller merges calls, and one call has one author."""
+        return self.site.caller(job.id, self.token)
+
     def shard_of(self, job: JobInfo) -> Ask:
         """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh.
 
         The shard itself refuses a late submit, if the count that it carries is older than its request.
         But a key's first input leaves no stamp, so a `replace` could undo that.
         """
-        caller = self.site.caller(job.id)
+        caller = self.caller(job)
 
         async def ask(call: Forwarded, reply: Any) -> Any:
             is_guarded = _only_adds(call) and caller.seen_at < self._arrival

@@ -72,7 +72,7 @@ async def get_job(x: Exchange) -> JobInfo:
 @on_job
 async def change_job(x: Exchange, job: JobInfo) -> Any:
     """Change settings or the standing input, or pause, resume or close the job."""
-    return await x.site.caller(job.id).change(
+    return await x.caller(job).change(
         x.shard_of(job),
         input=x.body.input,
         spec=to_builtins(x.body.spec) or {},
@@ -88,7 +88,7 @@ async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
     With `running`, open rounds also close, with the results that they hold, and their tasks are cancelled.
     """
     x.check_prompt()  # another request's call may carry its keys
-    return await x.site.caller(job.id).cancel(x.body.keys, x.shard_of(job), x.body.running)
+    return await x.caller(job).cancel(x.body.keys, x.shard_of(job), x.body.running)
 
 
 async def delete_job(x: Exchange) -> JobInfo:

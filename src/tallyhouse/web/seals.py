@@ -53,7 +53,7 @@ T = TypeVar("T")
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
     call = as_submit(job, x.body, new_request())
-    number = await x.site.caller(job.id).submit(call, x.shard_of(job))
+    number = await x.caller(job).submit(call, x.shard_of(job))
 
     def render(page: Seals) -> bytes:
         seal = Raw(_json_if_judged(page.seals[0], job, call)) if page.seals else None

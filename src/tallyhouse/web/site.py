@@ -56,7 +56,7 @@ class Site:
         self.jobs: dict[
             JobName, tuple[JobInfo, float]
         ] = {}  # and when each was found, which takes two commits
-        self.caller: Callable[[int], Caller] = lru_cache(KNOWN_JOBS)(Caller)  # by job id
+        self.caller: Callable[[int, str], Caller] = lru_cache(KNOWN_JOBS)(lambda job, token: Caller(job))
         self.status: Callable[[Viewer], Shared[Status]] = _for_each_viewer(partial(read_status, front.router))
         self.overview: Callable[[Viewer], Shared[bytes]] = _for_each_viewer(self._overview)
         self._listing: Shared[list[JobInfo] | None] = Shared(self._list_jobs)

@@ -16,6 +16,7 @@ from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.backup import BackupCall
 from tallyhouse.wire.calls import (
+    REQUEST_BYTES,
     Call,
     ChangeJob,
     DescribeJob,
@@ -257,14 +258,15 @@ class NodeUsage(Struct):
 
 
 class IssueToken(Call, kw_only=True):
-    """str: the token, which is not stored."""
+    """str: the token, which is not stored. Conflict if any other request has used its id."""
 
-    id: str  # random, and the same in each retry
+    id: str
     role: Role
     note: str = ""
     team: str = ""
     max_priority: int | None = None
     author: Author | None = None
+    request: Annotated[bytes, Meta(max_length=REQUEST_BYTES)] = b""  # random, and the same in each retry
 
 
 class TokenInfo(Struct, frozen=True, kw_only=True):

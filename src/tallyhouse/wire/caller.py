@@ -147,9 +147,8 @@ class Caller:
     async def _cancel(self, what: bool | list[str], ask: Ask, running: bool) -> JobInfo:
         """The first call shuts out earlier submits that are still on their way, and finds the last round."""
         call = ChangeJob(job=self._job, cancel=what, until=0)
-        info: JobInfo = await ask(call, JobInfo)
-        if info.submitted > (info.sealed if running else info.opened):
-            info = await ask(replace(call, until=info.submitted, running=running), JobInfo)
+        before: JobInfo = await ask(call, JobInfo)
+        info: JobInfo = await ask(replace(call, until=before.submitted, running=running), JobInfo)
         return info
 
     @contextlib.asynccontextmanager
