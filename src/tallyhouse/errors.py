@@ -1,8 +1,22 @@
 """Every error that Tallyhouse raises. They cross the wire by class name."""
 
+import re
+
+_SIGNED = re.compile(r"(th[12]\.(?:[\w*-]{0,80}\.){3,5})[0-9a-f]{16,}")  # a token: see config/tokens.py
+_PRIVATE_KEY = re.compile(r"(BEGIN [A-Z ]{0,20}PRIVATE KEY-----)[^-]+")
+
+
+def without_secrets(text: str) -> str:
+    """A token's claims stay, to show which one it is."""
+    return _PRIVATE_KEY.sub(r"\1[hidden]", _SIGNED.sub(r"\1[hidden]", text))
+
 
 class TallyhouseError(Exception):
     """Base of all errors. The message says what happened and what to do."""
+
+    def __init__(self, *args: object) -> None:
+        """A message may quote an argument or a setting, into which someone has pasted a secret."""
+        super().__init__(*(without_secrets(each) if isinstance(each, str) else each for each in args))
 
 
 class Invalid(TallyhouseError, ValueError):

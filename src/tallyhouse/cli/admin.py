@@ -32,8 +32,7 @@ from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.model.view import View
 from tallyhouse.text import counted, printable
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import new_request
-from tallyhouse.wire.calls import Call
+from tallyhouse.wire.calls import Call, new_request
 
 POLL_S = 0.5
 LEAVING_S = 3600.0

@@ -18,6 +18,8 @@ T = TypeVar("T")
 
 def read_text(path: Path) -> str:
     """A file of settings, with plain line ends."""
+    if "\n" in str(path).strip():
+        raise Invalid("a file's text was given in place of its path; save it, and give the path of that file")
     try:
         text = decode_text(path.read_bytes())
     except OSError as error:
