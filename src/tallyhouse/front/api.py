@@ -54,7 +54,7 @@ class Front:
         """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
         caller = self.authorize(token, role_for(call))
         call = as_made_by(caller, call)
-        with self._room.hold(call), on_behalf_of(caller):
+        with self._room.hold(call, caller), on_behalf_of(caller):
             reply = await (
                 self._forward(caller, call) if isinstance(call, api.Forward) else self._answer(caller, call)
             )

@@ -7,8 +7,10 @@ from typing import Any
 
 from tallyhouse import limits
 from tallyhouse.cluster.tasks import Beats, next_beat
+from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
+from tallyhouse.front.shares import Holdings
 from tallyhouse.model.view import View
 from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall, DescribeCluster, NewLeader, Stalling
 from tallyhouse.wire.transport.link import Handler, Link
@@ -27,25 +29,27 @@ class Clients(Handler):
 
     def __init__(self, front: Front) -> None:
         self._front = front
-        self._links: set[Link] = set()
+        self._links: dict[Link, Token] = {}
+        self._held = Holdings()
         self._busy: set[Link] = set()
         self._following: set[Link] = set()
         self._idle = Beats()
         self._unread: dict[Link, tuple[int, float]] = {}  # bytes, and when they last shrank
 
     def admit(self, link: Link) -> None:
-        self._front.authorize(link.greeting.token)
+        token = self._front.authorize(link.greeting.token)
         name = self._front.config.name
         if link.greeting.to not in ("", name):
             raise Unavailable(f"this is node {name}, not {link.greeting.to:.80}")
-        if len(self._links) >= LINKS:
+        if not self._held.has_room(token, 1, LINKS):
             raise Unavailable(f"node {name} has its limit of {LINKS:,} clients")
 
     def opened(self, link: Link) -> None:
-        self._links.add(link)
+        token = self._links[link] = self._front.authorize(link.greeting.token)
+        self._held.add(token, 1)
 
     def closed(self, link: Link) -> None:
-        self._links.discard(link)
+        self._held.add(self._links.pop(link), -1)
         self._following.discard(link)
 
     def receiving(self, link: Link) -> None:
@@ -81,7 +85,7 @@ class Clients(Handler):
                 now, links = monotonic(), self._busy
                 self._busy = {link for link in links if _is_busy(link, now)}
                 if now - swept >= IDLE_BEAT_S - BUSY_BEAT_S:
-                    swept, links = now, self._links
+                    swept, links = now, set(self._links)
                 self._cut_stuck(links, now)
                 asked_s = self._front.mesh.asked_s
                 for link in links:  # even one that just took its calls away, or it would doubt us for long

@@ -11,6 +11,7 @@ SHARED = "*"  # the team of a worker that serves every team
 PATTERN = "[A-Za-z0-9_-]{1,40}"
 QUALIFIER = "::"  # between a team and a job's name, for a viewer who sees all teams
 _SEPARATOR = "\n"  # the same in the catalog. No name has one, so no two jobs can clash.
+RESERVE = 0.25  # of a limit that teams share: so much more is kept for those that hold little
 
 Viewer = str | None
 
@@ -27,6 +28,11 @@ def sees_job(viewer: Viewer, team: str) -> bool:
 def sees_worker(viewer: Viewer, team: str) -> bool:
     """A team's jobs are served by just the workers that it sees."""
     return viewer in (None, team) or team == SHARED
+
+
+def has_little(held: int, total: int, limit: int, reserve: float = RESERVE) -> bool:
+    """Whether the holder of this part of the total may go past the limit. It leaves more than it takes."""
+    return held <= (limit * (1 + reserve) - total) / 2
 
 
 def listed_name(team: str, name: str) -> str:

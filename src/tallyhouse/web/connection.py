@@ -6,11 +6,13 @@ from typing import Any
 from aiohttp import web
 from aiohttp.http import HttpProcessingError, RawRequestMessage
 
-from tallyhouse.errors import Invalid
+from tallyhouse.config.tokens import Token
+from tallyhouse.errors import Invalid, Unavailable
+from tallyhouse.front.shares import Holdings
 from tallyhouse.web.replies import refusal
 from tallyhouse.web.stalls import Stalls
 
-CONNECTIONS = 4000
+CONNECTIONS = 4000  # that have shown a token
 STRANGERS = 512  # connections that have shown no token yet; one more pushes out the oldest
 GREET_S = 5.0  # to show a token, and to read a last reply
 IDLE_S = 60.0  # between a connection's requests
@@ -26,6 +28,7 @@ class Connections:
     def __init__(self) -> None:
         self.open: set[Connection] = set()
         self.strangers: dict[Connection, None] = {}  # oldest first
+        self.held = Holdings()
         self.stalls = Stalls()
 
 
@@ -44,6 +47,7 @@ class Connection(web.RequestHandler):
         )
         self._others = others
         self._arrival: float | None = None
+        self._holder: Token | None = None
         self._timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -54,11 +58,12 @@ class Connection(web.RequestHandler):
         others.open.add(self)
         others.strangers[self] = None
         self.cut_in(GREET_S)
-        if len(others.strangers) > STRANGERS or len(others.open) > CONNECTIONS:
+        if len(others.strangers) > STRANGERS:
             next(iter(others.strangers)).cut()
 
     def connection_lost(self, exc: BaseException | None) -> None:
-        self.keep()
+        self._end_timer()
+        self._count_for(None)
         self._others.open.discard(self)
         super().connection_lost(exc)
 
@@ -77,8 +82,22 @@ class Connection(web.RequestHandler):
         if not self._messages:  # which may have come along with that request
             self._arrival = None
 
-    def keep(self) -> None:
-        """An authorised request has begun, and watches the time itself."""
+    def keep(self, token: Token) -> None:
+        """An authorised request begins, and watches the time itself. A proxy's may differ in their tokens."""
+        self._count_for(None)
+        if not self._others.held.has_room(token, 1, CONNECTIONS):
+            raise Unavailable(f"this node has its limit of {CONNECTIONS:,} HTTP connections; close some")
+        if self in self._others.open:
+            self._count_for(token)
+        self._end_timer()
+
+    def _count_for(self, token: Token | None) -> None:
+        for holder, change in (self._holder, -1), (token, 1):
+            if holder:
+                self._others.held.add(holder, change)
+        self._holder = token
+
+    def _end_timer(self) -> None:
         self._others.strangers.pop(self, None)
         if self._timer:
             self._timer.cancel()
@@ -90,7 +109,7 @@ class Connection(web.RequestHandler):
             self._timer = asyncio.get_running_loop().call_later(seconds, self.cut)
 
     def cut(self) -> None:
-        self.keep()
+        self._end_timer()
         self._socket.abort()
 
     def handle_error(

@@ -9,9 +9,10 @@ from aiohttp import web
 from msgspec import Raw
 
 from tallyhouse import limits
+from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.job import JobInfo
-from tallyhouse.model.teams import Viewer
+from tallyhouse.model.teams import Viewer, listed_name
 from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import EVENTS, HEADERS, Refused
@@ -41,7 +42,7 @@ def _only_adds(call: Forwarded) -> bool:
 
 
 class Exchange:
-    viewer: Viewer  # once its token has passed
+    claims = Token("", "", "no token")  # until its token has passed
     path: Any  # these three are instances of the classes that the route names
     query: Any
     body: Any
@@ -76,15 +77,20 @@ class Exchange:
             self._timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
     @property
+    def viewer(self) -> Viewer:
+        return self.claims.viewer
+
+    @property
     def job_name(self) -> str:
-        return str(getattr(self.path, "job", ""))
+        """With its token's team, as each has its own names."""
+        return listed_name(self.claims.team, getattr(self.path, "job", ""))
 
     def hold(self, size: int) -> None:
-        self.site.load.resize(self._held_bytes, self._held_bytes + size)
+        self.site.load.resize(self.claims, self._held_bytes, self._held_bytes + size)
         self._held_bytes += size
 
     def release(self) -> None:
-        self.site.load.resize(self._held_bytes, 0)
+        self.site.load.resize(self.claims, self._held_bytes, 0)
         self._held_bytes = 0
 
     def check_prompt(self) -> None:
@@ -128,7 +134,7 @@ class Exchange:
         self.allow(RENDER_S, Unavailable(f"the seal was not rendered within {RENDER_S:g} s"))
         beating = asyncio.create_task(self._keep_alive())
         try:
-            await self._large_cleanup.enter_async_context(self.site.load.large_seals)
+            await self._large_cleanup.enter_async_context(self.site.load.large_seals.take(self.viewer))
             self._large = await self._large_cleanup.enter_async_context(large.rendered(order, pages))
         finally:
             beating.cancel()
@@ -159,7 +165,7 @@ class Exchange:
         except BAD_HTTP:
             raise Invalid("the body's chunks are malformed") from None
         self.allow(ANSWER_S, Unavailable(_STUCK))
-        self.body = await self.site.load.parse(self.job_name, data, shape)
+        self.body = await self.site.load.parse(self.viewer, self.job_name, data, shape)
 
     async def reply(self, body: bytes, media: str) -> None:
         self.hold(len(body))

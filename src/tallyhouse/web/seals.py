@@ -329,6 +329,6 @@ async def _detail(x: Exchange, job: JobInfo, values: bool, render: Callable[[Det
         return render(detail)
 
     call = ReadDetail(job=job.id, round=x.path.round, values=values)
-    async with x.site.load.details:
+    async with x.site.load.details.take(x.viewer):
         raw = await x.ask(Forward(shard=job.shard, call=call, local=True))
         return await x.convert(len(raw), lambda: convert(raw))

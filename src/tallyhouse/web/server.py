@@ -54,8 +54,8 @@ class Web:
             route = choose(self._routes, request.method, raw_path)
             name = route.operation.__name__
             if route.role:
-                x.viewer = self._authorize(x.token, route.role).viewer
-                connection.keep()
+                x.claims = self._authorize(x.token, route.role)
+                connection.keep(x.claims)
                 trusted = True
             else:
                 response.force_close()
