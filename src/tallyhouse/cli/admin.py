@@ -170,7 +170,7 @@ def token() -> None:
 @click.option(
     "--team", default="", help="Confine it to this team's jobs and workers. '*' lets a worker serve all."
 )
-@click.option("--max-priority", type=int, help="The highest priority that it may give a job.")
+@click.option("--max-priority", type=int, help="The highest priority of a job that it may drive.")
 @click.option("--note", default="", help="Who or what it is for.")
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write a whole profile here.")
 @profile_option

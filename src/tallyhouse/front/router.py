@@ -114,7 +114,9 @@ class Router:
 
 def _with_caller(call: Any) -> Any:
     token = _caller.get()
-    return call if token is None else OnBehalf(token_id=token.id, viewer=token.viewer, call=call)
+    if token is None:
+        return call
+    return OnBehalf(token_id=token.id, viewer=token.viewer, max_priority=token.max_priority, call=call)
 
 
 def _waits(call: Any, elapsed: float) -> bool:

@@ -17,6 +17,7 @@ from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
+from tallyhouse.replica.priorities import check_priority
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.api import OnBehalf, ToLeader
@@ -123,9 +124,12 @@ class Server(Handler):
             raise NotLeader(f"node {self.config.name} follows no leader")
         if isinstance(call, OnBehalf):
             check_unrevoked(call.token_id, self.mesh.view.revoked)
-            viewer, call = call.viewer, decode(decoder(self.calls), call.call)
-            if viewer is not None and isinstance(call, JobCall):
-                return self.app.answer_for(viewer, link, call)
+            caller, call = call, decode(decoder(self.calls), call.call)
+            if caller.viewer is not None and isinstance(call, JobCall):
+                shard = self.app.service
+                if isinstance(shard, StoredShard) and (job := shard.machine.jobs.get(call.job)):
+                    check_priority(caller, call, job.spec)
+                return self.app.answer_for(caller.viewer, link, call)
         return self._manage(call) if isinstance(call, ReplicaCall) else self.app.answer(link, call)
 
     async def beat(self) -> None:

@@ -352,6 +352,7 @@ class OnBehalf(Call, kw_only=True):
     token_id: str
     call: Raw
     viewer: Viewer = None
+    max_priority: int | None = None
 
 
 class ToLeader(Call, kw_only=True):
