@@ -7,24 +7,34 @@ import { Trend } from "./trend.js";
 const PERIOD_MS = 1000;
 const PATIENCE_MS = 4000;
 
-const trend = new Trend();
-// Null follows the worst job, and its latest round. A round of "short" follows its latest short one.
-const pick = { job: null, round: null, shown: "", drawn: "", id: null, isTyping: false };
-let jobs = null; // as last listed
+let trend;
+let pick; // Null follows the worst job, and its latest round. A round of "short" follows its latest short one.
+let jobs; // as last listed
+let visit = 0; // rises when the token changes, so that a reply for the last one is dropped
+
+/** The next token may be another team's. */
+function forget() {
+  visit += 1;
+  [trend, jobs] = [new Trend(), null];
+  pick = { job: null, round: null, shown: "", drawn: "", id: null, isTyping: false };
+  for (const box of [$("where"), ...$("board").querySelectorAll("[id]:not(button)")]) box.replaceChildren();
+  for (const input of document.querySelectorAll("input")) input.value = "";
+}
 
 async function get(path) {
+  const asked = visit;
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
   const reply = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
   const body = await reply.json();
-  if (reply.status === 401 || reply.status === 403) signOut(body.message);
+  if (asked === visit && [401, 403].includes(reply.status)) signOut(body.message);
   if (!reply.ok) throw new Error(body.message);
   return body;
 }
 
 function signOut(why = "") {
   sessionStorage.removeItem("token");
+  forget();
   $("refusal").textContent = why;
-  $("where").textContent = "";
   $("login").hidden = false;
   $("board").hidden = $("leave").hidden = $("state").hidden = true;
 }
@@ -40,8 +50,10 @@ function health(overview) {
 }
 
 async function refresh() {
-  const overview = await get("v1/overview").catch((error) => say(`no answer from this node: ${error.message}`, "short"));
-  if (!overview || !sessionStorage.token) return;
+  const asked = visit;
+  const overview = await get("v1/overview").catch((error) => error);
+  if (asked !== visit) return;
+  if (overview instanceof Error) return say(`no answer from this node: ${overview.message}`, "short");
   const { status } = overview;
   jobs = overview.jobs ?? jobs;
   trend.add(overview);
@@ -80,8 +92,9 @@ async function follow() {
   const choice = `${job?.id} ${pick.round}`;
   if (pick.drawn !== choice) draw("Loading…", number, choice); // never one round under another's name
   const none = !jobs ? "Unknown." : "No round has sealed yet.";
+  const asked = visit;
   const round = path ? await get(path).catch((error) => error.message) : none;
-  if (wanted !== pick.shown) return;
+  if (asked !== visit || wanted !== pick.shown) return;
   if (isCopyingRound()) return (pick.shown = "");
   if (typeof round === "string") pick.shown = "";
   draw(round, round.round ?? number, choice);
@@ -122,11 +135,12 @@ $("leave").onclick = () => signOut();
 $("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = $("token").value.trim();
-  $("token").value = "";
+  forget();
   refresh();
 };
 
-if (!sessionStorage.token) signOut();
+if (sessionStorage.token) forget();
+else signOut();
 for (;;) {
   const period = new Promise((done) => setTimeout(done, PERIOD_MS));
   if (sessionStorage.token && !document.hidden) await refresh();
