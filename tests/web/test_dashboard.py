@@ -333,7 +333,11 @@ def trend_of(tab, ages):
             "group": 1,
             "seals": {"": {"short": 0, "partial": 0, "seconds": seconds, "shares": seconds}},
         }
-        status = {"live": {"count": 23}, "nodes": [{"name": "a", "replicas": [replica]}]}
+        status = {
+            "live": {"count": 23},
+            "nodes": [{"name": "a", "replicas": [replica]}],
+            "leaders": ["a", "a"],
+        }
         overviews.append({"time": time, "status": status, "jobs": []})
     return tab.run(TREND % json.dumps(overviews))
 

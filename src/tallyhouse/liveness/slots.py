@@ -29,6 +29,7 @@ def count_unseen(viewer: Viewer, groups: Groups) -> int:
 def add_detail(live: Live, listings: Collection[Listing], viewer: Viewer) -> None:
     """Gateways' counters and relays are not kept by team, so they are only for one who sees every worker."""
     sees_all = _sees_all(viewer, (listing.census for listing in listings))
+    live.hides_relays = not sees_all
     for listing in listings:
         census, (node, _) = listing.census, listing.gateway
         unseen = [part for team, part in census.teams.items() if not sees_worker(viewer, team)]

@@ -22,7 +22,8 @@ from tallyhouse.wire.calls import Waiting
 from tallyhouse.wire.mesh import job_of, round_key
 
 MARK_S = 0.1  # inputs that come closer together than this are dated together
-FRESH_S = 0.1  # for which one count answers everyone
+FRESH_S = 0.1  # for which one count answers everyone,
+INPUT_S = 1e-6  # and this much more for each queued input that it went through
 ASKING_S = 5.0  # a driver that waits for workers asks again sooner than this
 
 
@@ -65,7 +66,7 @@ class Demand:
             machine, leader.sessions, leader.fleet, surroundings, leader.rounds.shelf, Random()
         )
         self._arrivals: dict[int, Arrivals] = {}
-        self._counted: tuple[float, list[Waiting]] = -math.inf, []
+        self._counted: tuple[float, list[Waiting]] = -math.inf, []  # and first, until when it will do
 
     def note_call(self, job_id: int, clock: float) -> None:
         """A driver is submitting to the job, or asking whether it could."""
@@ -79,7 +80,7 @@ class Demand:
 
     def waiting(self, clock: float) -> list[Waiting]:
         """One for each team, handler and tags that some job needs, whether or not anything waits."""
-        if clock - self._counted[0] >= FRESH_S:
+        if clock >= self._counted[0]:
             pools: dict[tuple[str, tuple[str, ...], str], Waiting] = {}
             for need, seats, since in self._waits(clock):
                 pool = pools.setdefault(
@@ -88,7 +89,8 @@ class Demand:
                 if seats:
                     pool.seats += seats
                     pool.longest = max(pool.longest, clock - since)
-            self._counted = clock, list(pools.values())
+            queued = sum(len(job.queue) for job in self._machine.jobs.values())
+            self._counted = clock + FRESH_S + INPUT_S * queued, list(pools.values())
         return self._counted[1]
 
     def explain(self, job: Job, clock: float) -> str:
@@ -147,8 +149,10 @@ class Demand:
             return 0, clock
         if self.leader.fleet.throttles.explain(job):  # more workers would not help
             return 0, clock
-        if job.has_queued:
-            return (job.submitted - job.opened) * spec.fanout, self._came_at(job, job.opened + 1)
+        withdrawn = [asked.is_withdrawn for asked in job.queue]
+        if inputs := withdrawn.count(False) + sum(job.spool.uses[1:]):
+            oldest = job.opened + 1 + [*withdrawn, False].index(False)
+            return inputs * spec.fanout, self._came_at(job, oldest)
         if self._is_asked(job, clock) and self._live(job, spec) < spec.floor_count:
             return spec.fanout, self._arrivals[job.id].asking_since
         return 0, clock

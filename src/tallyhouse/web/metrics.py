@@ -119,11 +119,12 @@ def _add_cluster(samples: Samples, status: Status) -> None:
         samples.add("live_age_seconds", live.age)
         samples.add("suspect_workers", sum(suspect for _, suspect in live.zones.values()))
         samples.add("benched_workers", len(live.benched))
+        samples.add("over_packet_budget", status.node in live.over_budget)
+        samples.add("node_workers", live.nodes.get(status.node, 0))
+    if live.count is not None and not live.hides_relays:
         samples.add("relayed_workers", live.relayed)
         samples.add("relays", live.relays)
         samples.add("lagging_relays", len(live.lagging_relays))
-        samples.add("over_packet_budget", status.node in live.over_budget)
-        samples.add("node_workers", live.nodes.get(status.node, 0))
         for event in GATEWAY_EVENTS:
             samples.add("gateway_events", live.counters.get(event, 0), event=event)
 

@@ -234,10 +234,12 @@ class JobBrief(Struct):
     is_at_rate: bool
     settled: int
     spent: Amounts
+    submitted: int
+    opened: int
 
 
 class Overview(Struct):
-    """`time` is the node's Unix time. `jobs` is null while some shard has no leader."""
+    """`time` is the node's Unix time at `status`. `jobs` is null while some shard has no leader."""
 
     time: float
     status: api.Status

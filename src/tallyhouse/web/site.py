@@ -38,12 +38,17 @@ class Shared(Generic[T]):
         self.fresh_s = FRESH_S
         self._make = make
         self._task: asyncio.Task[T] | None = None
-        self._begun = 0.0
+        self._begun = self._date = 0.0
 
     async def get(self) -> T:
+        return (await self.dated())[1]
+
+    async def dated(self) -> tuple[float, T]:
+        """With the Unix time at which it was asked for."""
         if self._task is None or (self._task.done() and time.monotonic() - self._begun > self.fresh_s):
             self._task, self._begun = asyncio.create_task(self._make()), time.monotonic()
-        return await asyncio.shield(self._task)
+            self._date = time.time()
+        return self._date, await asyncio.shield(self._task)
 
 
 class Site:
@@ -81,8 +86,8 @@ class Site:
         return jobs
 
     async def _overview(self, viewer: Viewer) -> bytes:
-        status, jobs = await asyncio.gather(self.status(viewer).get(), self._listing.get())
-        self.overview(viewer).fresh_s, now = self._listing.fresh_s, time.time()
+        (now, status), jobs = await asyncio.gather(self.status(viewer).dated(), self._listing.get())
+        self.overview(viewer).fresh_s = self._listing.fresh_s
 
         def render() -> bytes:
             briefs = [_brief(job, viewer) for job in jobs or () if sees_job(viewer, job.spec.team)]

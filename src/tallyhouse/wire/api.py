@@ -153,6 +153,7 @@ class Live(Struct, kw_only=True, omit_defaults=True):
     counters: dict[str, float] = {}  # totals of the running gateways, such as drained and lost workers
     relayed: int = 0  # live workers that are behind relays
     relays: int = 0  # that carry workers
+    hides_relays: bool = False  # and counters, from a token that does not see every connected worker
     lagging_relays: list[str] = []  # their machines' names
     groups: list[WorkerGroup] = []
     over_budget: list[str] = []  # the nodes that get more packets than their budget

@@ -2,6 +2,7 @@
 
 export const $ = (id) => document.getElementById(id);
 export const count = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+export const precise = new Intl.NumberFormat("en", { maximumFractionDigits: 3, maximumSignificantDigits: 3, roundingPriority: "morePrecision" }).format;
 export const counted = (amount, noun) => `${count(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 export const seconds = (s) => (s < 1 ? `${count(1000 * s)} ms` : `${+s.toFixed(2)} s`);
 

@@ -1,6 +1,6 @@
 // Each panel, drawn afresh from what it is given.
 
-import { $, arrivals, bar, ceiling, count, counted, el, fill, legend, percent, seconds, table, timeline } from "./draw.js";
+import { $, arrivals, bar, ceiling, count, counted, el, fill, legend, percent, precise, seconds, table, timeline } from "./draw.js";
 
 const ROWS = 50;
 const MESSAGE_CHARS = 300;
@@ -17,7 +17,8 @@ const note = (text) => el("p", "dim", text);
 const more = (items, what) => (items.length > ROWS ? [note(`and ${count(items.length - ROWS)} more${what}`)] : []);
 const zoneName = (zone) => el("span", "name", zone || "(none)");
 const roundsRun = (job) => job.settled - job.withdrawn; // a withdrawn input's round settles without running
-const isBlocked = (job) => job.state === "running" && job.blocked !== "" && !job.is_at_rate;
+const wouldStart = (job) => job.state === "running" || (job.state === "closed" && job.submitted > job.opened);
+const isBlocked = (job) => wouldStart(job) && job.blocked !== "" && !job.is_at_rate;
 const shareOf = (job, status) => job[status] / (roundsRun(job) || 1);
 
 const known = (value, format = count) => (value === null ? "unknown" : format(value));
@@ -63,7 +64,7 @@ export function showWorkers(live, { points }) {
   fill($("benched"), ...(benched.length ? [table(["Benched worker", "Cause"], benched)] : []));
   const relayed = live.relays ? `${count(live.relayed ?? 0)} through ${counted(live.relays, "relay")}` : "none relayed";
   const lagging = live.lagging_relays ? [el("span", "short", `. Lagging: ${live.lagging_relays.join(", ")}`)] : [];
-  fill($("relays"), live.count === null ? "unknown" : relayed, ...lagging);
+  fill($("relays"), live.count === null ? "unknown" : live.hides_relays ? "relays unknown to this token" : relayed, ...lagging);
 }
 
 export function showPools(pools) {
@@ -102,7 +103,7 @@ export function showJobs(ranked, picked, filter) {
       bar([["short", job.short], ["partial", job.partial]], roundsRun(job)),
       el("span", job.skipped ? "partial" : "dim", count(job.skipped)),
       el("span", "dots", ...job.recent.map(([status]) => Object.assign(el("i", status), { title: status }))),
-      el("span", "", elapsed === undefined ? "–" : seconds(elapsed), el("span", "dim", deadline ? ` of ${seconds(deadline)}` : "")),
+      el("span", "pair", el("span", "", elapsed === undefined ? "–" : seconds(elapsed)), " ", el("span", "dim", deadline ? `of ${seconds(deadline)}` : "")),
     ];
   });
   const headings = ["Job", "State", ">Rounds", ">Short", "Short, partial", ">Skipped", "Last rounds", ">Answer time"];
@@ -112,12 +113,17 @@ export function showJobs(ranked, picked, filter) {
 }
 
 /** What its counts leave out. */
-function progressOf({ sealed, settled, spent }) {
-  const amounts = Object.entries(spent).map(([name, amount]) => `${amount.toLocaleString("en")} ${name}`);
-  return [
-    settled > sealed && `${count(settled - sealed)} settled behind round ${sealed + 1}`,
-    amounts.length && `spent ${amounts.join(", ")}`,
-  ].filter(Boolean);
+function progressOf(job) {
+  const amounts = Object.entries(job.spent).map(([name, amount]) => `${precise(amount)} ${name}`);
+  return [settledEarly(job), amounts.length && `spent ${amounts.join(", ")}`].filter(Boolean);
+}
+
+/** A job's withdrawn inputs may lie on either side of its last seal, so this is not always known exactly. */
+function settledEarly(job) {
+  const [early, behind] = [job.settled - job.sealed, `behind round ${job.sealed + 1}`];
+  const [least, most] = [Math.max(0, early - job.withdrawn), Math.min(early, roundsRun(job))];
+  if (!least) return most > 0 && `seals wait ${behind}`;
+  return `${least < most ? "at least " : ""}${count(least)} settled ${behind}`;
 }
 
 function lastShort(job) {

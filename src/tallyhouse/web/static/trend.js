@@ -10,8 +10,9 @@ export class Trend {
   points = [];
   #before = new Map(); // each replica's totals as last seen, and when
   #jobs = 0;
+  #shards = new Set(); // those that have been seen with a leader
 
-  add({ time, status: { live, nodes }, jobs }) {
+  add({ time, status: { live, nodes, leaders }, jobs }) {
     const last = this.points.at(-1)?.time;
     if (time === last) return;
     this.#jobs = jobs?.length ?? this.#jobs;
@@ -20,7 +21,9 @@ export class Trend {
     else if (time - last > gap) this.points.push({ live: null, suspect: null, median: null, slowest: null, time: (last + time) / 2 });
     const suspect = Object.values(live.zones ?? {}).reduce((sum, [, silent]) => sum + silent, 0);
     const span = time > last && time - last <= gap ? time - last : 0;
-    const point = { time, span, live: live.count, suspect: live.count === null ? null : suspect, ...this.#rounds(nodes, time, gap) };
+    const { gains, ...rounds } = this.#rounds(nodes, time, last, gap);
+    const seals = this.#allSealed(gains, leaders);
+    const point = { time, span, seals, live: live.count, suspect: live.count === null ? null : suspect, ...rounds };
     this.points = [...this.points.filter((old) => time - old.time < KEEP_S), point];
   }
 
@@ -28,36 +31,47 @@ export class Trend {
   lately() {
     const now = this.points.at(-1).time;
     const points = this.points.filter((point) => point.span && now - point.time < WINDOW_S);
-    const sum = (key) => points.reduce((total, point) => total + point[key], 0);
+    const sum = (key, some = points) => some.reduce((total, point) => total + point[key], 0);
+    const whole = points.filter((point) => point.seals !== null);
+    const rate = whole.length ? sum("seals", whole) / sum("span", whole) : null;
     const times = points.flatMap((point) => point.times);
     const [seals, span] = [total(times), sum("span")];
-    return { seals, span, rate: span ? seals / span : null, short: sum("short"), partial: sum("partial"), p99: quantile(times, 0.99) };
+    return { seals, span, rate, short: sum("short"), partial: sum("partial"), p99: quantile(times, 0.99) };
   }
 
-  /** What the replicas have sealed since each was last seen. */
-  #rounds(nodes, time, gap) {
-    const sealed = { short: 0, partial: 0, times: [] };
+  /** Null unless every shard's leader has a gain, since a part would read as too few. */
+  #allSealed(gains, leaders) {
+    leaders.forEach((node, group) => group && node && this.#shards.add(group));
+    const isWhole = leaders.every((node, group) => !this.#shards.has(group) || gains.has(`${group} ${node}`));
+    return isWhole && gains.size ? total([...gains]) : null;
+  }
+
+  /** What the replicas have sealed since each was last seen. `gains` counts it for those last seen at `last`. */
+  #rounds(nodes, time, last, gap) {
+    const sealed = { short: 0, partial: 0, times: [], gains: new Map() };
     const shares = [];
     for (const node of nodes) {
       for (const replica of node.replicas) {
         const name = `${replica.group} ${node.name}`;
         const seen = this.#before.get(name);
         this.#before.set(name, { time, teams: new Map(Object.entries(replica.seals)) });
-        for (const [team, totals] of seen && time - seen.time <= gap ? Object.entries(replica.seals) : []) {
+        if (!seen || time - seen.time > gap || [...seen.teams].some(([team, old]) => hasRestarted(old, replica.seals[team]))) continue;
+        const before = total(sealed.times);
+        for (const [team, totals] of Object.entries(replica.seals)) {
           const old = seen.teams.get(team) ?? { short: 0, partial: 0, seconds: {}, shares: {} };
-          if (hasRestarted(old, totals)) continue;
           sealed.short += totals.short - old.short;
           sealed.partial += totals.partial - old.partial;
           sealed.times.push(...added(old.seconds, totals.seconds));
           shares.push(...added(old.shares, totals.shares));
         }
+        if (seen.time === last) sealed.gains.set(name, total(sealed.times) - before);
       }
     }
     return { ...sealed, median: quantile(shares, 0.5), slowest: quantile(shares, 1) };
   }
 }
 
-const hasRestarted = (old, now) => Object.entries(old.seconds).some(([bucket, amount]) => (now.seconds[bucket] ?? 0) < amount);
+const hasRestarted = (old, now) => Object.entries(old.seconds).some(([bucket, amount]) => (now?.seconds[bucket] ?? 0) < amount);
 const total = (samples) => samples.reduce((sum, [, amount]) => sum + amount, 0);
 
 /** What a histogram has gained, as [value, amount]. A value is the top of its bucket. */
