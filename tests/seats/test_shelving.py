@@ -63,3 +63,28 @@ def test_a_seat_is_dealt_again_only_with_its_input(short_of_room, panel):
         leader.give_inputs({round_key(1, 1): found})
     bench.run(0.5)
     assert spare.tasks[0].offer.input == encode(TEXT) and bench.seals[0].fresh == 3
+
+
+def test_a_gateway_that_a_panels_workers_move_to_gets_the_terms_once_the_input_is_back(short_of_room):
+    bench = Bench(panel={"t": 2, "u": 1})
+    mover, dying = bench.hire("aa", tags=["t"])
+    [other] = bench.hire("a", tags=["u"])
+    bench.submit(input=TEXT)
+    bench.run(0.4)
+    assert shelved(bench) == [1]
+    mover.hang_up()
+    mover.connect("b")
+    dying.hang_up()
+    bench.run(4)
+    leader = bench.shards[1].leader
+    assert leader.rounds.shelf.wanted() == [round_key(1, 1)]
+    leader.give_inputs({round_key(1, 1): encode(TEXT)})
+    bench.run(0.2)
+    assert bench.inputs_sent[round_key(1, 1), "b"] == 1 and not leader.rounds.shelf.wanted()
+
+    bench.hire("b", work_s=0, tags=["t"])
+    mover.answer(), other.answer()
+    bench.run(0.3)
+    leader.give_inputs({round_key(1, 1): encode(TEXT)})
+    bench.run(0.5)
+    assert bench.seals[0].status == "complete"

@@ -66,18 +66,15 @@ class Shelf:
                     size += len(round_.asked.input)
         return chosen
 
-    def input_of(self, round_: Round) -> bytes:
-        return self._fetched[round_.key] if round_.shelved_bytes else round_.asked.input
-
-    def has_input(self, round_: Round) -> bool:
-        """If not, it is wanted."""
+    def input_of(self, round_: Round) -> bytes | None:
+        """None if it must first be read back. The round is looked at again once it has been."""
         if round_.shelved_bytes and round_.key not in self._fetched:
             self._wanted[round_.key] = round_.shelved_bytes
-            return False
-        return True
+            return None
+        return self._fetched.get(round_.key, round_.asked.input)
 
     def release(self, key: int) -> None:
-        """The round has no seat to deal."""
+        """No gateway is waiting for the round's terms."""
         self._wanted.pop(key, None)
         self._fetched.pop(key, None)
 

@@ -9,6 +9,10 @@ from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.presence.gateways import Name
 
 
+def _fail(key: int, error: Exception) -> None:
+    raise error
+
+
 @dataclass(slots=True)
 class Surroundings:
     is_gone: Callable[[Name], bool]  # whether a silent gateway is beyond the other replicas' reach too
@@ -29,6 +33,7 @@ class Surroundings:
     pressure: float = 0.0
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
     marks: NameMarks = field(default_factory=NameMarks)
+    on_error: Callable[[int, Exception], None] = _fail  # in a look at the round with this key
 
     @property
     def is_overloaded(self) -> bool:

@@ -173,7 +173,8 @@ class Offers:
         return bitmaps.lowest(seats, self._unseated(open_round).candidates - labels.waiting.bit_count())
 
     def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
-        return self.deal_on_terms(open_round, seats, self.terms(open_round))
+        terms = self.terms(open_round)
+        return self.deal_on_terms(open_round, seats, terms) if terms else []
 
     def deal_alike(self, first: OpenRound, rounds: list[Round]) -> tuple[dict[int, Bitmap], int, Orders]:
         """Deals all the seats of the first of these new rounds, and of as many more as can go the same way.
@@ -351,14 +352,17 @@ class Offers:
         sessions = self._within_reach(open_round)
         return any(session not in able and self._idle(open_round, session) for session in sessions)
 
-    def terms(self, open_round: OpenRound) -> Terms:
+    def terms(self, open_round: OpenRound) -> Terms | None:
+        """None while its input is being read back from the shelf."""
         round_ = open_round.round
+        if (data := self._shelf.input_of(round_)) is None:
+            return None
         spec, job = round_.spec, self._machine.jobs[job_of(round_.key)]
         return Terms(
             need=open_round.need,
             job=job.name,
             key=round_.asked.key,
-            input=self._shelf.input_of(round_),
+            input=data,
             start=round_.started,
             due=round_.due,
             hold=round_.started + (0.0 if spec.wave else hold_s(job)),

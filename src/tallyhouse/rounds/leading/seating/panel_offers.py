@@ -50,7 +50,8 @@ class PanelOffers:
         )
 
     def deal(self, open_round: OpenRound, seats: Bitmap) -> Orders:
-        terms = self._terms(open_round)
+        if not (terms := self._terms(open_round)):
+            return []
         orders: Orders = []
         matched = {} if open_round.seats.shares else self._match(open_round, seats)
         for part in open_round.parts:
@@ -64,22 +65,27 @@ class PanelOffers:
             if part.seats.blocked:
                 self._offers.withdraw(part, clock)
 
-    def ask_for_counts(self, open_round: OpenRound) -> bool:
-        """A gateway to which workers brought their seats cannot count them by tag until it has the terms.
+    def lacking_terms(self, open_round: OpenRound) -> list[Session]:
+        """A gateway to which workers brought their seats cannot count them by tag until it has the terms."""
+        shares, panel = open_round.seats.shares, open_round.panel
+        if not panel:
+            return []
+        seated = {number for number, share in shares.items() if share.seated and not share.has_terms}
+        lacking = seated - panel.seated.keys()
+        return [session for session in self._offers.sessions if session.number in lacking]
 
-        Returns whether any is sent them.
-        """
-        assert open_round.panel
-        table, was_asked = open_round.seats, False
-        for session in self._offers.sessions:
-            share = table.shares.get(session.number)
-            if share and share.seated and not (share.has_terms or session.number in open_round.panel.seated):
-                share.has_terms = was_asked = True
-                table.introduce(session.number, share.seated)
-                session.count_input(open_round.round.input_bytes)
-                order = FillSeats(open_round.round.key, terms=self._terms(open_round))
-                session.next_update.fills.append(order)
-        return was_asked
+    def ask_for_counts(self, open_round: OpenRound) -> bool:
+        """Returns whether any such gateway is sent them."""
+        sessions = self.lacking_terms(open_round)
+        if not (sessions and (terms := self._terms(open_round))):
+            return False
+        for session in sessions:
+            share = open_round.seats.shares[session.number]
+            share.has_terms = True
+            open_round.seats.introduce(session.number, share.seated)
+            session.count_input(open_round.round.input_bytes)
+            session.next_update.fills.append(FillSeats(open_round.round.key, terms=terms))
+        return True
 
     def _match(self, open_round: OpenRound, seats: Bitmap) -> dict[str, Counter[Session]]:
         """Gateways' shares in a round's first deal, by tag, if some tag's workers could be used up."""
@@ -111,8 +117,9 @@ class PanelOffers:
                 shares[tag][pools[pool][0]] += count
         return shares
 
-    def _terms(self, open_round: OpenRound) -> Terms:
-        terms = self._offers.terms(open_round)
+    def _terms(self, open_round: OpenRound) -> Terms | None:
+        if not (terms := self._offers.terms(open_round)):
+            return None
         scarcest_first = sorted(open_round.parts, key=self._offers.spare_workers)
         terms.panel = [(part.tag, bitmaps.pack(part.seats.seats)) for part in scarcest_first]
         floors = (bitmaps.lowest(part.seats.seats, part.round.spec.floor_count) for part in scarcest_first)
