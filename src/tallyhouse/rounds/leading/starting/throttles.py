@@ -13,7 +13,8 @@ from tallyhouse.rounds.leading.closing.samples import end_of_error
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.quiet import QuietRound
 from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
-from tallyhouse.rounds.leading.starting.throttle import Pace, Throttle, is_most
+from tallyhouse.rounds.leading.starting.rates import Rates
+from tallyhouse.rounds.leading.starting.throttle import Throttle, is_most
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted, printable
@@ -33,7 +34,8 @@ class Throttles:
         """`served` gives the versions that a job could use."""
         self._machine, self._served, self._bad_inputs = machine, served, bad_inputs
         self._by_job: dict[int, Throttle] = {}
-        self._paces: dict[int, tuple[float, Pace]] = {}  # of the jobs with a `rate`, each with that rate
+        self.rates = Rates(machine)
+        self.behind: set[int] = set()  # jobs whose open rounds have seats held back: see late_seats.py
         self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
         self._tidied_at = -math.inf
 
@@ -48,13 +50,12 @@ class Throttles:
 
     def holds(self, job: Job, clock: float) -> bool:
         """Whether the job's next input must wait."""
-        if job.spec.rate and clock < self._pace(job.id, job.spec.rate, clock).next_at:
+        if job.id in self.behind or self.rates.holds(job, clock):
             return True
         return job.id in self._by_job and self._by_job[job.id].holds(clock)
 
     def started(self, job: Job, number: int, clock: float) -> None:
-        if job.spec.rate:
-            self._pace(job.id, job.spec.rate, clock).spend(job.spec.fanout, job.spec.rate, clock)
+        self.rates.opened(job, job.spec.fanout, clock)
         if throttle := self._by_job.get(job.id):
             place = number - job.opened - 1
             is_bad = place < len(job.queue) and self._bad_inputs.failed_alone(job.id, job.queue[place].key)
@@ -114,8 +115,7 @@ class Throttles:
 
     def explain(self, job: Job) -> str:
         """Why its inputs wait, if that is for its throttle or its rate. Otherwise ""."""
-        rate, clock = job.spec.rate, self._machine.clock
-        is_at_rate = rate and job.queue and self._pace(job.id, rate, clock).next_at > clock
+        is_at_rate = job.queue and self.rates.holds(job, self._machine.clock)
         throttle, open_rounds = self._by_job.get(job.id), range(job.sealed + 1, job.opened + 1)
         is_felt = throttle and (job.queue or any(map(throttle.had_trouble, open_rounds)))
         slowdown = self.slowdown(job) if is_felt else ""
@@ -125,16 +125,8 @@ class Throttles:
         if clock >= self._tidied_at + FORGET_S:
             self._tidied_at, unused_at = clock, clock - FORGET_S
             self._by_job = {id: each for id, each in self._by_job.items() if each.active_at > unused_at}
-            self._paces = {id: each for id, each in self._paces.items() if each[1].next_at > unused_at}
+            self.rates.tidy(unused_at)
             self._trials = {name: rounds for name, rounds in self._trials.items() if name[0] in self._by_job}
-
-    def _pace(self, job_id: int, rate: float, clock: float) -> Pace:
-        """When the rate changes, the tasks that have yet to be waited for are waited for at the new one."""
-        old_rate, pace = self._paces.get(job_id) or (rate, Pace())
-        if rate != old_rate and pace.next_at > clock:
-            pace.next_at = clock + (pace.next_at - clock) * old_rate / rate
-        self._paces[job_id] = rate, pace
-        return pace
 
     def _is_on_trial(self, open_round: OpenRound) -> bool:
         """Whether its version may just be broken. The cure is then another version: see setbacks.py.

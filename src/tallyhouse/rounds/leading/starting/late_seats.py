@@ -1,0 +1,95 @@
+"""Holds a job to its budget and rate in the rounds that started without the workers for their floor.
+
+Such rounds take no slots, so any number may be open by the time that workers come. Their seats are then let
+go as rounds would have started: the oldest first, at the job's rate, as slots come free, and within budget.
+"""
+
+import heapq
+from dataclasses import dataclass, field
+
+from tallyhouse.model.job import Need
+from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
+from tallyhouse.rounds.leading.presence.fleet import Fleet
+from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import job_of
+
+
+@dataclass(slots=True)
+class _Line:
+    """One job's rounds that need the same workers, by their keys."""
+
+    held: dict[int, Bitmap] = field(default_factory=dict)
+    order: list[int] = field(default_factory=list)  # a heap of those
+    let_go: dict[int, Bitmap] = field(default_factory=dict)  # seats that have yet to get slots
+
+
+class LateSeats:
+    def __init__(self, jobs: Jobs, rounds: OpenRounds, fleet: Fleet) -> None:
+        self._jobs, self._rounds, self._fleet = jobs, rounds, fleet
+        self._lines: dict[tuple[int, Need], _Line] = {}
+        self._unseen: set[int] = set()  # rounds with seats let go since their last look
+
+    def start(self, open_round: OpenRound, seats: Bitmap, clock: float, rounds: int = 1) -> None:
+        """These seats of a new round, and of so many like it, have workers and are dealt at once."""
+        open_round.admitted = _admitted(open_round, seats)
+        job = self._jobs[job_of(open_round.round.key)]
+        self._fleet.throttles.rates.dealt(job, seats.bit_count() * rounds, clock)
+
+    def hold(self, open_round: OpenRound, seats: Bitmap) -> Bitmap:
+        """Of these seats that workers could take, those that must wait. Their round gets a look in turn."""
+        key, table = open_round.round.key, open_round.seats
+        spec = self._jobs[job_of(key)].spec
+        self._unseen.discard(key)
+        if open_round.admitted is None:  # another leader started it
+            open_round.admitted = _admitted(open_round, table.seats & ~table.attempts.unsent)
+        if not (spec.budget or spec.rate):
+            open_round.admitted |= seats
+        if held := seats & ~open_round.admitted:
+            line = self._lines.setdefault((job_of(key), open_round.need), _Line())
+            if key not in line.held:
+                heapq.heappush(line.order, key)
+            line.held[key] = held
+            self._fleet.throttles.behind.add(job_of(key))
+        return held
+
+    def let_go(self, clock: float) -> None:
+        for (job_id, need), line in list(self._lines.items()):
+            unplaced = {key: self._unplaced(key, seats) for key, seats in line.let_go.items()}
+            line.let_go = {key: seats for key, seats in unplaced.items() if seats}
+            if job := self._jobs.get(job_id):
+                self._serve(job, need, line, clock)
+            if not (job and (line.held or line.let_go)):
+                del self._lines[job_id, need]
+        self._fleet.throttles.behind = {job_id for (job_id, _), line in self._lines.items() if line.held}
+
+    def _serve(self, job: Job, need: Need, line: _Line, clock: float) -> None:
+        supply, rates = self._fleet.total(need), self._fleet.throttles.rates
+        room = max(1, supply.room[-1]) - sum(seats.bit_count() for seats in line.let_go.values())
+        while line.order:
+            if open_round := self._rounds.awake.get(key := line.order[0]):
+                if room <= 0 or job.over_budget or rates.holds_seats(job, clock):
+                    return
+                seats = line.held[key]
+                open_round.admitted = (open_round.admitted or 0) | seats
+                line.let_go[key] = line.let_go.get(key, 0) | seats
+                room -= seats.bit_count()
+                rates.dealt_late(job, seats.bit_count(), clock)
+                self._unseen.add(key)
+                self._rounds.touch([key])
+            del line.held[heapq.heappop(line.order)]
+
+    def _unplaced(self, key: int, seats: Bitmap) -> Bitmap:
+        if key not in self._rounds.awake:
+            self._unseen.discard(key)
+            return 0
+        return seats if key in self._unseen else seats & self._rounds.awake[key].seats.queued
+
+
+def _admitted(open_round: OpenRound, with_workers: Bitmap) -> Bitmap:
+    """All of a round's seats, if those with workers reach its floor."""
+    parts: list[Seating] = [*open_round.parts] or [open_round]
+    if all((with_workers & part.seats.seats).bit_count() >= part.round.spec.floor_count for part in parts):
+        return -1  # later waves too
+    return with_workers

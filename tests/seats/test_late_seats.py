@@ -1,0 +1,110 @@
+"""A job keeps to its budget and its rate, whatever happens to its workers and its leader."""
+
+import bisect
+
+import pytest
+
+from tallyhouse.wire.calls import ChangeJob
+from tests.seats.bench import TICK_S, Bench
+
+SLOTS = 6
+
+
+def run_paying(bench, seconds):
+    """Each task spends 1 as it starts. Returns the times at which they did."""
+    starts, seen = [], {worker: len(worker.tasks) for worker in bench.workers}
+    for _ in range(round(seconds / TICK_S)):
+        bench.run(TICK_S)
+        for worker in bench.workers:
+            for _ in worker.tasks[seen[worker] :]:
+                job = bench.shards[1].machine.jobs[1]
+                job.spent = {"usd": job.spent.get("usd", 0) + 1}
+                starts.append(bench.now)
+            seen[worker] = len(worker.tasks)
+    return starts
+
+
+def busiest_second(starts):
+    return max(bisect.bisect_left(starts, at + 0.98) - place for place, at in enumerate(starts))
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+@pytest.mark.parametrize("fields", [{}, {"version": "v1"}, {"panel": {"t": 1}}])
+def test_rounds_that_opened_with_no_worker_stop_at_the_budget(fields, has_election):
+    bench = Bench(fanout=1, deadline=60, budget={"usd": 20}, **fields)
+    bench.submit(150)
+    bench.run(0.5)
+    assert bench.shards[1].machine.jobs[1].opened == 150
+    if has_election:
+        bench.elect()
+    bench.hire("abc", work_s=0.3, slots=2, version="v1", tags=["t"])
+    early = sum(len(worker.tasks) for worker in bench.workers)
+    bench.shards[1].machine.jobs[1].spent = {"usd": early}
+    assert 20 <= early + len(run_paying(bench, 7)) <= 20 + SLOTS
+
+
+def test_held_rounds_leave_their_slots_to_other_jobs_and_run_once_the_budget_is_raised():
+    bench = Bench(fanout=1, deadline=60, budget={"usd": 5})
+    bench.job(2, fanout=1)
+    bench.submit(40)
+    bench.hire("abc", work_s=0.1, slots=2)
+    run_paying(bench, 1)
+    bench.submit(12, job=2)
+    bench.run(1)
+    assert sum(seal.job_id == 2 for seal in bench.seals) == 12 and len(bench.seals) < 12 + 20
+
+    raised = ChangeJob(job=1, client=b"c", serial=1, spec={"budget": {"usd": 100}})
+    bench.shards[1].leader.command(raised, id)
+    bench.run(2)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 52
+
+
+def test_the_seats_that_too_few_workers_left_vacant_stop_at_the_budget():
+    bench = Bench(fanout=4, deadline=60, budget={"usd": 50})
+    bench.hire("a", work_s=0.01, slots=2)
+    bench.submit(40)
+    bench.run(2)
+    bench.shards[1].machine.jobs[1].spent = {"usd": 40}
+    late = bench.hire("abc", work_s=0.3, slots=2)
+    run_paying(bench, 5)
+    assert sum(len(worker.tasks) for worker in late) <= 10 + 3 * SLOTS
+
+
+def test_rounds_that_opened_with_no_worker_get_theirs_at_the_rate():
+    bench = Bench(fanout=1, deadline=60, rate=5)
+    bench.submit(40)
+    bench.run(5)
+    workers = bench.hire("abc", work_s=0.01, slots=16)
+    assert sum(len(worker.tasks) for worker in workers) <= 1
+    assert busiest_second(run_paying(bench, 9.5)) == 5
+    assert [seal.status for seal in bench.seals] == ["complete"] * 40
+
+
+def test_a_round_that_waited_for_its_workers_does_not_wait_for_the_rate_again():
+    bench = Bench(rate=0.1)
+    bench.submit()
+    bench.hire("abc", work_s=0)
+    bench.run(0.5)
+    assert bench.seals[0].fresh == 3
+
+
+@pytest.mark.parametrize("after_s", [0.2, 5])
+def test_a_new_leader_keeps_the_gap_between_rounds(after_s):
+    bench = Bench(rate=0.3)
+    bench.hire("abc", work_s=0)
+    bench.submit(key="one")
+    bench.submit(key="two")
+    bench.run(after_s)
+    bench.elect()
+    bench.run(10.2 - after_s)
+    first, second = bench.seals
+    assert second.started - first.started == pytest.approx(10, abs=0.15)
+
+
+def test_a_lull_saves_up_no_starts():
+    bench = Bench(fanout=1, rate=100)
+    bench.hire("abc", work_s=0, slots=16)
+    for _ in range(2):
+        bench.submit(150)
+        bench.run(2)
+    assert len(bench.seals) == 300 and busiest_second(sorted(seal.started for seal in bench.seals)) <= 100
