@@ -50,6 +50,7 @@ class Greeting(Struct, kw_only=True):
     group: int = 0  # and which of its replicas
     born: int = 0  # and which shard of that number, as in the view
     joined: tuple[int, int] = (0, 0)  # which nodes of their names the caller and `to` are, as in the view
+    reply_bytes: int = limits.LINK_FRAME_BYTES  # the largest frame that the caller takes
 
 
 @cache
@@ -109,7 +110,7 @@ class Link(asyncio.Protocol):
         self.ended: asyncio.Future[TallyhouseError] = loop.create_future()
         self._dials = greeting is not None
         if greeting is not None:
-            self.greeting = greeting
+            self.greeting = msgspec.structs.replace(greeting, reply_bytes=handler.frame_bytes)
         self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
         self._timer: asyncio.TimerHandle | None = None
         self._serial = 0
@@ -330,8 +331,11 @@ class Link(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()
-            self._unsent.append(frame_of(kind, message))
-            if (size := len(self._unsent[-1])) > limits.LINK_FRAME_BYTES:
+            data = frame_of(kind, message)
+            if kind == REPLY:  # or the caller would end the link, and every call on it
+                limits.check_size("the reply", len(data), self.greeting.reply_bytes)
+            self._unsent.append(data)
+            if (size := len(data)) > limits.LINK_FRAME_BYTES:
                 self._oversize_bytes = max(self._oversize_bytes, size)
             if kind == NOTICE or size > GATHER_BYTES:
                 self.flush()
