@@ -62,7 +62,7 @@ def test_a_sound_file(both, name, options):
     whole, pieces = both(name, SOUND[name], **options)
     assert isinstance(pieces, LargeInputs) and len(pieces) == len(whole) >= len(ROWS)
     assert [(each.place, each.key, each.data) for each in pieces] == [(e.place, e.key, e.data) for e in whole]
-    assert pieces.first_keys == [each.key for each in whole[:16]]
+    assert pieces.sample_keys == [each.key for each in whole]
 
 
 PLAIN = "id\ttext\n" + "".join(f"k{n}\tsome words\n" for n in range(1000))

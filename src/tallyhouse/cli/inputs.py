@@ -20,6 +20,8 @@ from tallyhouse.cli.json_files import json_values
 from tallyhouse.cli.large_files import LargeFile, NeedsWholeFile
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.tables import Dialect
+from tallyhouse.client.versions import SAMPLE_KEYS
+from tallyhouse.client.window import known_keys
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
@@ -117,18 +119,22 @@ class LargeInputs:
 
     def __init__(self, path: Path, file: LargeFile, key_field: str | None, input_field: str | None) -> None:
         self._path, self._file, self._fields = path, file, (key_field, input_field)
-        self.first_keys: list[str] = []
         self._count, hashes, first = 0, array("q"), list[Record]()
-        keying = _Keying(file.format, key_field, input_field)
+        keying, spread = _Keying(file.format, key_field, input_field), _Spread()
         for number, piece in enumerate(file.pieces()):
             keys = piece.skim(key_field, input_field) if number else None
             if keys is None:
                 first = first or piece.records()
                 keys = [each.key for each in keying.inputs(piece.records() if number else first)]
-                self.first_keys += keys[: FIRST_KEYS - len(self.first_keys)]
+            wanted = spread.wanted_after(self._count)
+            if isinstance(keys, int):
+                with suppress(ValueError):  # which comes in its record's turn
+                    spread.add(each.key for each in keying.inputs(piece.some(wanted)))
+            else:
+                spread.add(map(str.strip, keys[wanted]))
+                hashes.extend(map(hash, map(str.strip, keys if key_field else ())))
             self._count += keys if isinstance(keys, int) else len(keys)
-            if key_field and not isinstance(keys, int):
-                hashes.extend(map(hash, map(str.strip, keys)))
+        self.sample_keys = known_keys(dict.fromkeys(spread.first + spread.keys))
         ordered = np.sort(hashes)
         if repeated := set(ordered[1:][ordered[1:] == ordered[:-1]].tolist()):
             deque(_unique(each for each in self._read() if hash(each.key) in repeated), maxlen=0)
@@ -148,6 +154,23 @@ class LargeInputs:
         keying = _Keying(self._file.format, *self._fields)
         for piece in self._file.pieces():
             yield from keying.inputs(piece.records())
+
+
+class _Spread:
+    """The first keys of a file, and an even spread of them all, taken before its length is known."""
+
+    def __init__(self) -> None:
+        self.first, self.keys, self._step = list[str](), list[str](), 1
+
+    def wanted_after(self, count: int) -> slice:
+        return slice(-count % self._step, None, self._step)
+
+    def add(self, wanted: Iterable[str]) -> None:
+        self.keys += wanted
+        if self._step == 1:
+            self.first = self.keys[:FIRST_KEYS]
+        while len(self.keys) > 2 * SAMPLE_KEYS:
+            self.keys, self._step = self.keys[::2], 2 * self._step
 
 
 class _Keying:

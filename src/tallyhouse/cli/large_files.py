@@ -40,6 +40,9 @@ class NeedsWholeFile(Exception):
 class Piece(Protocol):
     def records(self) -> list[Record]: ...
 
+    def some(self, lines: slice) -> list[Record]:
+        """A sample of its records, whose places are not right."""
+
     def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
         """Its keys, or with no key field its count of records. None if only `records` can tell."""
 
@@ -159,6 +162,9 @@ class _Lines:
     def records(self) -> list[Record]:
         return each_value(self._text, self._line)
 
+    def some(self, lines: slice) -> list[Record]:
+        return each_value("\n".join(list(filter(str.strip, self._text.split("\n")))[lines]))
+
     def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
         if len(self._text) > 2 * PIECE_CHARS and _most_encoded_bytes(self._text) > limits.INPUT_BYTES:
             return None
@@ -197,6 +203,10 @@ class _Rows:
             if line > self._header_line and not is_blank(cells):
                 rows.append(Row(line, cells))
             line += 1 + len(_LINE_END.findall(",".join(cells)))
+        return further_records(rows, self._head, self._dialect)
+
+    def some(self, lines: slice) -> list[Record]:
+        rows = [Row(self._line, cells) for cells in list(filter(None, self._cells))[lines]]
         return further_records(rows, self._head, self._dialect)
 
     def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:

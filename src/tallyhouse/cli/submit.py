@@ -130,17 +130,17 @@ def submit(
         if isinstance(inputs, list):
             keys = known_keys(list(_pairs(file, inputs, found.spec.fanout)))
         else:
-            keys = inputs.first_keys
+            keys = inputs.sample_keys
         if found.info().state == "paused":
             resume = shlex.join(["tallyhouse", "job", "resume", name])
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
         pairs = _pairs(file, inputs, found.spec.fanout)
-        if detach:
-            _tell_queued(found, found.enqueue(pairs, **asking), as_json)
-            _check_conflicts(tally)
-            return
         output = _Output(found, len(inputs), as_json, tally)
         job = Run(found, keys, output.flush)
+        if detach:
+            _tell_queued(job, job.enqueue(pairs, **asking), as_json)
+            _check_conflicts(tally)
+            return
         seals = job.map(pairs, ordered=not unordered, timeout=timeout, window=window, **asking)
         try:
             with closing(cast(Generator[Seal, None, None], seals)):

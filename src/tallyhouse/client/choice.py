@@ -8,6 +8,7 @@ short go to the other versions in turn, and one that grades any of them gets the
 """
 
 from tallyhouse.client.items import Item
+from tallyhouse.client.versions import on_trial
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import Versions
@@ -47,7 +48,7 @@ class Choice:
         if self.is_final or self.version in found.served or (not found.served and self.version != UNDECIDED):
             return False
         before, self.version = self.version, found.served[0] if found.served else found.stored
-        self._held, self._rivals = {}, [] if found.is_proven or len(found.served) < 2 else found.served
+        self._held, self._rivals = {}, on_trial(found)
         return self.version != before
 
     def passes(self, item: Item) -> list[Item]:

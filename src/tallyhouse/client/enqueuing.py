@@ -2,13 +2,16 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Coroutine, Generator, Iterable, Iterator
+from itertools import chain
 from time import monotonic
+from typing import Any
 
 from msgspec.structs import replace
 
 from tallyhouse import values
 from tallyhouse.client.items import Item, OnConflict
+from tallyhouse.client.versions import PROBES, lookup, on_trial, probe
 from tallyhouse.client.window import Pair, item_of
 from tallyhouse.errors import Conflict, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED, JobInfo
@@ -18,7 +21,6 @@ from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
     DescribeJob,
-    FindVersions,
     Submit,
     SubmitMany,
     Versions,
@@ -28,6 +30,10 @@ from tallyhouse.wire.calls import (
 
 WORKERS_WAIT_S = 3.0
 RECHECK_S = 0.1
+AHEAD_BATCHES = 64  # of an iterator, which it holds while it looks for a graded key to choose its version by,
+AHEAD_S = 10.0  # for about so long at most
+
+Step = Coroutine[Any, Any, None]
 
 
 class Enqueuer:
@@ -39,31 +45,50 @@ class Enqueuer:
         """`model` has what the submits share."""
         self.count = 0  # of the inputs that have a round
         self._model, self._caller, self._in_time, self._on_conflict = model, caller, in_time, on_conflict
-        self._has_begun = False
+        self._held: deque[Item] = deque()  # taken, and not yet concluded
+        self._found = Versions([model.version], model.version, (), 0)
+        model.is_chosen = model.version == UNDECIDED
 
-    def batches(self, pairs: Iterable[Pair], unsent: deque[Pair]) -> Generator[list[Item], None, None]:
-        """Send each before taking the next. `unsent` gets those taken that may have no round."""
-        held, size, beside = list[Item](), 0, meta_bytes(self._model.meta)
+    def steps(
+        self, pairs: Iterable[Pair], keys: list[str], unsent: deque[Pair]
+    ) -> Generator[Step, None, None]:
+        """Run each before taking the next. `keys` are as from `known_keys`.
+
+        `unsent` gets the inputs taken that may have no round.
+        """
         try:
-            for item in map(item_of, pairs):
-                held.append(item)
-                size += (more := len(item.input) + len(item.key.encode()) + beside)
-                if len(held) > BATCH_INPUTS or (len(held) > 1 and size > BATCH_BYTES):
-                    yield held[:-1]
-                    self._conclude(held[:-1])
-                    held, size = [item], more
-            if held:
-                yield held
-                self._conclude(held)
+            batches, ahead, ends = self._batches(pairs), list[list[Item]](), monotonic() + AHEAD_S
+            for batch in batches:
+                if not ahead:
+                    yield self._await_workers()
+                ahead.append(batch)
+                if self._model.is_chosen:
+                    yield self._look_up(keys or [item.key for item in batch], not keys)
+                if keys or not self._is_in_doubt or len(ahead) == AHEAD_BATCHES or monotonic() > ends:
+                    break
+            if ahead:
+                yield self._choose_version(ahead[0])
+            for batch in chain(ahead, batches):
+                yield self._send([item for item in batch if not item.is_answered])
+                self._conclude(batch)
         finally:
-            left = (item for item in held if not (item.is_answered or item.is_done))
+            left = (item for item in self._held if not (item.is_answered or item.is_done))
             unsent += ((item.given_key, values.decode(item.input)) for item in left)
 
-    async def send(self, batch: list[Item]) -> None:
-        if not self._has_begun:
-            await self._choose_version([item.key for item in batch])
-            self._has_begun = True
-        submits = [
+    def _batches(self, pairs: Iterable[Pair]) -> Iterator[list[Item]]:
+        batch, size, beside = list[Item](), 0, meta_bytes(self._model.meta)
+        for item in map(item_of, pairs):
+            self._held.append(item)
+            size += (more := len(item.input) + len(item.key.encode()) + beside)
+            if len(batch) == BATCH_INPUTS or (batch and size > BATCH_BYTES):
+                yield batch
+                batch, size = [], more
+            batch.append(item)
+        if batch:
+            yield batch
+
+    def _submits(self, batch: list[Item]) -> list[Submit]:
+        return [
             replace(
                 self._model,
                 key=item.key,
@@ -74,7 +99,9 @@ class Enqueuer:
             )
             for item, request in zip(batch, new_requests(len(batch)), strict=True)
         ]
-        ask = self._in_time()
+
+    async def _send(self, batch: list[Item]) -> None:
+        submits, ask = self._submits(batch), self._in_time()
         while submits:
             taken = await self._caller.submit_many(self._call(submits), ask)
             sent, batch, submits = zip(batch, submits, taken.answers, strict=True), [], []
@@ -97,8 +124,9 @@ class Enqueuer:
                 item.is_done = True
             elif isinstance(item.outcome, Exception):
                 raise item.outcome
+            self._held.popleft()
 
-    async def _choose_version(self, keys: list[str]) -> None:
+    async def _await_workers(self) -> None:
         """Rounds wait for no worker that does not exist, so a job that runs must have its floor of them."""
         model, ask, until = self._model, self._in_time, monotonic() + WORKERS_WAIT_S
         info: JobInfo = await ask()(DescribeJob(job=model.job), JobInfo)
@@ -111,10 +139,32 @@ class Enqueuer:
                     "Start its workers, or pause it first"
                 )
             await asyncio.sleep(RECHECK_S)
-        if model.version == UNDECIDED:
-            found: Versions = await ask()(FindVersions(job=model.job, keys=keys, needs=model.needs), Versions)
-            if found.served:
-                model.version, model.is_chosen = found.served[0], True
+
+    async def _look_up(self, keys: list[str], has_more: bool) -> None:
+        call = replace(lookup(self._model.job, keys, has_more), needs=self._model.needs)
+        self._found = await self._in_time()(call, Versions)
+
+    @property
+    def _is_in_doubt(self) -> bool:
+        """Whether further keys could change the choice."""
+        found = self._found
+        return found.submitted > 0 and len(found.served) != 1 and found.stored == UNDECIDED
+
+    async def _choose_version(self, first: list[Item]) -> None:
+        """Where nothing shows which version to take, the shard chooses one when the inputs start."""
+        model, found = self._model, self._found
+        if not found.served:
+            model.favours = found.stored or UNDECIDED
+        elif not on_trial(found):
+            model.version = found.served[0]
+        elif probed := await probe(
+            self._caller, self._in_time(), self._submits(first[:PROBES]), found.served
+        ):
+            model.version = probed.version if probed.has_graded else UNDECIDED
+            for item, answer in zip(first, probed.taken.answers, strict=False):
+                if not isinstance(answer, int):
+                    break  # it is sent again, and no later input may pass it
+                item.round = answer
 
     def _call(self, submits: list[Submit]) -> SubmitMany:
         model = self._model

@@ -188,9 +188,10 @@ class Job:
         """
         queue = self._enqueuer(retry, replace, version, on_conflict, meta)
         await self._maps.after_those_left()
-        with contextlib.closing(queue.batches(pairs_of(inputs), self._maps.unsent)) as batches:
-            for batch in batches:
-                await queue.send(batch)
+        steps = queue.steps(pairs_of(inputs), known_keys(inputs), self._maps.unsent)
+        with contextlib.closing(steps):
+            for step in steps:
+                await step
         return queue.count
 
     async def unsent(self) -> list[Pair]:

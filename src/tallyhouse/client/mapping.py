@@ -13,6 +13,8 @@ from collections.abc import Awaitable, Callable, Container
 from time import monotonic
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallyhouse.client.awaited import Answers, Awaited
 from tallyhouse.client.choice import Choice
 from tallyhouse.client.items import Item
@@ -20,7 +22,8 @@ from tallyhouse.client.judges import Named
 from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.retries import Retries
-from tallyhouse.client.window import Pair, Window, known_keys
+from tallyhouse.client.versions import lookup
+from tallyhouse.client.window import Pair, Window
 from tallyhouse.errors import (
     Cancelled,
     Conflict,
@@ -39,7 +42,6 @@ from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
     AskAgain,
-    FindVersions,
     Refusal,
     Submit,
     SubmitMany,
@@ -285,11 +287,8 @@ class Mapper:
 
     async def _find_versions(self) -> Versions:
         known, named = self._options.known_keys, self._options.named._asdict()
-        keys = known or known_keys([(item.key, None) for item in self.window.items])
-        call = FindVersions(
-            job=self._calls.job_id, keys=keys, until=self._rounds_before, has_more=not known, **named
-        )
-        found: Versions = await self._calls.ask(call, Versions)
+        call = lookup(self._calls.job_id, known or [item.key for item in self.window.items], not known)
+        found: Versions = await self._calls.ask(replace(call, until=self._rounds_before, **named), Versions)
         return found
 
     def _start_over(self, items: list[Item]) -> None:

@@ -196,9 +196,9 @@ class Job:
         """Give each (key, input) a round, as `map` would, and return their count. It waits for no seal."""
         queue, maps = self._job._enqueuer(retry, replace, version, on_conflict, meta), self._job._maps
         self._loop.run(maps.after_those_left())
-        with contextlib.closing(queue.batches(pairs_of(inputs), maps.unsent)) as batches:
-            for batch in batches:
-                self._loop.run(queue.send(batch))
+        with contextlib.closing(queue.steps(pairs_of(inputs), self._keys_of(inputs), maps.unsent)) as steps:
+            for step in steps:
+                self._loop.run(step)
         return queue.count
 
     def _keys_of(self, inputs: Keyed) -> list[str]:

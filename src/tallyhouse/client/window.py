@@ -13,20 +13,19 @@ from typing import Any, NamedTuple
 
 from tallyhouse import limits, values
 from tallyhouse.client.items import Item, Key, OnConflict
+from tallyhouse.client.versions import sample_of
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.model.question import hashes_of_input
 from tallyhouse.model.seal import SealRecord
-from tallyhouse.wire.calls import FIRST_KEYS
 
 FIRST_SIZE = 16
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
 MOST_QUEUED_BYTES = limits.JOB_INPUT_BYTES // 2  # so that they seldom have to wait on disk
 MOST_DONE = 250_000  # answers that wait for an earlier input's
 MOST_BYTES = 4096 * limits.MIB  # of those, and of inputs, which are kept in case they must be asked again
-FURTHER_KEYS = 48  # that are looked up beside the first, to find which version has graded a file
 
-_DICT_ITEMS: type[Any] = type({}.items())
+_AT_HAND: tuple[type[Any], ...] = list, tuple, deque, type({}.items())
 
 Pair = tuple[Key, Any]
 Keyed = Mapping[str, Any] | Mapping[int, Any] | Iterable[Pair]
@@ -58,15 +57,15 @@ def pairs_of(inputs: Keyed) -> Iterable[Pair]:
 
 
 def known_keys(inputs: object) -> list[str]:
-    """The first keys and a spread of the rest, if the inputs are all at hand. Bad ones fail in their turn."""
-    if isinstance(inputs, dict):
+    """A sample of the keys, if the inputs are all at hand. Bad ones fail in their turn."""
+    if isinstance(inputs, Mapping):
         keys = list(inputs)
-    elif isinstance(inputs, list | tuple | _DICT_ITEMS):
+    elif isinstance(inputs, _AT_HAND):
         keys = [pair[0] for pair in inputs if isinstance(pair, tuple | list) and pair]
     else:
         return []
-    rest, sample = keys[FIRST_KEYS:], []
-    for key in keys[:FIRST_KEYS] + rest[:: -(len(rest) // FURTHER_KEYS + 1)]:
+    sample = []
+    for key in sample_of(keys):
         with contextlib.suppress(Invalid):
             sample.append(key_text(key))
     return sample

@@ -20,6 +20,7 @@ DAY = 86_400.0
 PRIORITY = 1000  # the highest, and negated the lowest
 ANY_VERSION = "*"
 UNDECIDED = ""  # in place of a version that the leader has yet to choose
+UNCHOSEN = "\0"  # likewise for all of a run's queued inputs, followed by the version that it favours, if any
 
 
 class Need(Struct, frozen=True, array_like=True):

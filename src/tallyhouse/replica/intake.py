@@ -153,7 +153,8 @@ class Intake:
         await self._await_judges(job, call, graders or [version for version, _ in others.most_common()])
         graded = {version: (first[version], every[version]) for version in every}
         if served := self._leader().fleet.for_a_run(job, graded, others):
-            best, is_proven = served[0], served[0] in (*graded, job.last_version)
+            settled = [asked for asked in rounds if asked.status != "unsealed"]
+            best, is_proven = served[0], served[0] in (*_graders(job, settled), job.last_version)
             return Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
         unattributed = {asked.round for asked in rounds if asked.has_grade and asked.version == UNDECIDED}

@@ -1,11 +1,13 @@
 """Submits many rounds in one request, since a request costs more than a small round does."""
 
 from functools import partial
+from itertools import takewhile
 
 from msgspec.json import encode
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from tallyhouse import limits
+from tallyhouse.client.versions import lookup, on_trial, probe
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.model.notes import meta_bytes
@@ -15,14 +17,12 @@ from tallyhouse.web.jobs import on_job
 from tallyhouse.web.shapes import NO_VERSION, NewRound, Problem
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
-    FindVersions,
+    Refusal,
     Submit,
     SubmitMany,
     Versions,
     new_requests,
 )
-
-SAMPLE_KEYS = 256  # whose stored grades choose a batch's version
 
 
 @on_job
@@ -33,25 +33,39 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
     unnamed = [submit for submit in submits if submit.version == UNDECIDED]
     version = named_version(x.body.version)
-    if unnamed and version == UNDECIDED:
-        version = await _version(x, job, unnamed)
+    caller, ask, probed = x.caller(job), x.shard_of(job), None
     for submit in unnamed:
-        submit.version, submit.is_chosen = version, x.body.version in (None, NO_VERSION)
-    taken = await x.caller(job).submit_many(SubmitMany(job=job.id, submits=submits), x.shard_of(job))
-    rounds = [each if isinstance(each, int) else Problem(each.error, each.message) for each in taken.answers]
+        submit.is_chosen = x.body.version in (None, NO_VERSION)
+    if unnamed and version == UNDECIDED:
+        found = await _versions(x, job, unnamed)
+        first = list(takewhile(lambda submit: submit.version == UNDECIDED, submits))
+        may_probe = first and all(submit.after is None for submit in submits)
+        probed = await probe(caller, ask, first, on_trial(found)) if may_probe else None
+        version = probed.version if probed else found.served[0] if found.served else found.stored
+    for submit in unnamed:
+        submit.version = version
+    answers = probed.taken.answers if probed else []
+    rest = submits[len(answers) :]
+    try:
+        taken = await caller.submit_many(SubmitMany(job=job.id, submits=rest), ask)
+    except Overloaded as error:
+        if not probed:
+            raise
+        taken = replace(probed.taken, answers=[Refusal.of(error)] * len(rest))  # a 429 would deny the probes
+    rounds = [n if isinstance(n, int) else Problem(n.error, n.message) for n in answers + taken.answers]
     return encode(Batch(rounds, taken.sealed, None if version == UNDECIDED else version or NO_VERSION))
 
 
-async def _version(x: Exchange, job: JobInfo, submits: list[Submit]) -> str | None:
-    """The best that is served, or else the one whose grades are stored."""
-    call = FindVersions(job=job.id, keys=[submit.key for submit in submits if submit.key][:SAMPLE_KEYS])
+async def _versions(x: Exchange, job: JobInfo, submits: list[Submit]) -> Versions:
+    """Some are served, or one has grades stored."""
+    call = lookup(job.id, [submit.key for submit in submits if submit.key], has_more=True)
     found: Versions = await x.shard_of(job)(call, Versions)
     if not found.served and found.stored == UNDECIDED:
         raise Overloaded(
             f"job {job.name!r} has no live worker, so no version can be chosen for the batch. "
             "Start its workers, or name a version"
         )
-    return found.served[0] if found.served else found.stored
+    return found
 
 
 def named_version(given: str | None) -> str | None:

@@ -14,7 +14,7 @@ from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
 from tallyhouse.model.audit import Author
-from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
+from tallyhouse.model.job import UNCHOSEN, UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
@@ -80,6 +80,12 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     resent: bool = False  # another copy may have arrived, or may yet
     owner: Owner = b""
     meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
+    favours: Annotated[str, Meta(max_length=limits.NAME_CHARS)] = UNDECIDED  # see `run_version`
+
+    @property
+    def run_version(self) -> str | None:
+        """A run that could not choose its version leaves that to the shard: see replicated/unchosen.py."""
+        return UNCHOSEN + self.favours if self.is_chosen and self.version == UNDECIDED else self.version
 
 
 class SubmitMany(Insisting, kw_only=True):

@@ -123,7 +123,8 @@ class Jobs(dict[int, Job]):
         if not (is_spooled := self._must_spool(job, call, cost, command.may_spool)):
             self._hold(job, len(call.input), cost)
         _wake(job, clock, job.has_input)
-        queued = Queued(call.input, call.key, label, call.request, input_hash, call.version, command.earlier)
+        version = call.run_version if self.format > 6 else call.version
+        queued = Queued(call.input, call.key, label, call.request, input_hash, version, command.earlier)
         queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
         if is_spooled:
             self.spools.add(self, job, queued)

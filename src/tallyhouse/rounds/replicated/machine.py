@@ -29,7 +29,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds import abridging
-from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
+from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails, unchosen
 from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
     Answered,
@@ -268,6 +268,7 @@ class Machine:
         job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
         inputs, before = self.jobs.next_inputs(job, count), len(self.just_opened)
+        unchosen.bind(job, inputs[0].version, opening.version)
         if version > 4 and openings.are_plain(job, inputs):
             new = {each.key: each for each in openings.plain_rounds(job, inputs, opening, self.stood_still)}
             self.rounds |= new

@@ -2,13 +2,13 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Literal
+from typing import Literal, TypeGuard
 
 import numpy as np
 from msgspec import Struct, field
 
 from tallyhouse import limits
-from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec, describe_version
+from tallyhouse.model.job import ANY_VERSION, UNCHOSEN, JobInfo, JobSpec, describe_version
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
@@ -23,6 +23,14 @@ OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its
 
 Earlier = Sequence[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 FrozenEarlier = tuple[tuple[int, bytes], ...]  # an empty list for each open round would slow the collector
+
+
+def is_unchosen(version: str | None) -> TypeGuard[str]:
+    return version is not None and version.startswith(UNCHOSEN)
+
+
+def _bound(version: str | None) -> str | None:
+    return UNDECIDED if version == ANY_VERSION or is_unchosen(version) else version
 
 
 class Saved(Struct, array_like=True, gc=False):
@@ -70,7 +78,7 @@ class Queued(Struct, array_like=True, gc=False):
     @property
     def bound_version(self) -> str | None:
         """For a job that names none. Versions mix only while the job says so."""
-        return UNDECIDED if self.version == ANY_VERSION else self.version
+        return _bound(self.version)
 
 
 class Job(Struct, array_like=True):
@@ -239,7 +247,7 @@ class Job(Struct, array_like=True):
         if self.awaited_version == UNDECIDED:
             return set()
         latest = {each.bound_version for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn}
-        latest |= {terms.version for terms in self.spool.all_terms} - {ANY_VERSION}
+        latest |= {_bound(terms.version) for terms in self.spool.all_terms}
         return latest - {self.awaited_version}
 
     @property

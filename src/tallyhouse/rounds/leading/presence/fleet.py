@@ -16,10 +16,13 @@ from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.starting.setbacks import Setbacks
 from tallyhouse.rounds.leading.starting.throttles import Throttles
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated import unchosen
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job
+from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, is_unchosen
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
+
+TRIAL_ROUNDS = 8  # that unchosen inputs may have open under a version that has yet to grade any
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -165,9 +168,30 @@ class Fleet:
         which is known to work. Next, a job keeps to its last round's while that has room, so that late work
         can join, and is spread over sound versions by their free workers.
         """
-        if (bound := _bound_version(job, 0)) != UNDECIDED:
-            return [spec.need.at(bound)]
-        return self.free_choices(job, spec)
+        bound = _bound_version(job, 0)
+        if is_unchosen(bound):
+            bound = self._for_unchosen(job, bound)
+        return self.free_choices(job, spec) if bound == UNDECIDED else [spec.need.at(bound)]
+
+    def awaits_trial(self, job: Job, opening: int) -> bool:
+        """Whether an unchosen input must wait to see a version grade the job's open and opening rounds."""
+        if not is_unchosen(asked := _bound_version(job, 0)):
+            return False
+        version = self._for_unchosen(job, asked)
+        if version in unchosen.proven(job, asked) or len(self._at_floor(job.spec)) < 2:
+            return False
+        is_other = (round_.version != version for round_ in self._machine.jobs.open_rounds(job))
+        return job.open_count + opening >= TRIAL_ROUNDS or any(is_other)
+
+    def _for_unchosen(self, job: Job, asked: str) -> str | None:
+        """A version that is known to grade, or else the one to try. UNDECIDED if none has its floor."""
+        live = self._at_floor(job.spec)
+        sound = [need.version for need in self.sound(job, job.spec)]
+        to_try = max(live, key=lambda version: (version in sound, live[version]), default=UNDECIDED)
+        return next((version for version in unchosen.proven(job, asked) if version in live), to_try)
+
+    def _at_floor(self, spec: JobSpec) -> dict[str | None, int]:
+        return {version: n for version, n in self.live_by_version(spec).items() if n >= spec.floor_count}
 
     def free_choices(self, job: Job, spec: JobSpec) -> list[Need]:
         """As `choices`, for a round whose input is bound to no version."""
@@ -280,5 +304,7 @@ def _count_fitting(job: Job, place: int, count: int) -> int:
 
 def _bound_version(job: Job, place: int) -> str | None:
     """Of the input at this place in its queue. The job's own version overrides any."""
-    is_bindable = job.spec.version is None and place < len(job.queue)
-    return job.queue[place].bound_version if is_bindable else UNDECIDED
+    if job.spec.version is not None or place >= len(job.queue):
+        return UNDECIDED
+    queued = job.queue[place]
+    return queued.version if is_unchosen(queued.version) else queued.bound_version

@@ -172,6 +172,8 @@ class Admission:
         """Whether it waits for anything but slots: memory, its leader, restored workers, or its pace."""
         if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
             return True
+        if self._fleet.awaits_trial(job, self._opened_by_job[job.id]):
+            return True
         return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
 
     def _open_withdrawn(self, clock: float) -> list[Open]:
@@ -397,6 +399,7 @@ class Admission:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
             crowd = self._unheard_of(job, need, before.untried, seats)
             fits = has_room(job, spec, supply, before, crowd, line.flows[""])
+            fits = fits and not self._fleet.awaits_trial(job, opened + count)
             return not fits or bool(memory_refusal(self._jobs, job, opened + count))
 
         count = bisect.bisect_left(range(most), True, key=is_too_many)

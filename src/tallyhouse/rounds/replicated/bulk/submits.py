@@ -56,7 +56,8 @@ def all_fit(jobs: Jobs, batch: NewKeys, labels: list[bytes]) -> bool:
 def queue_all(jobs: Jobs, job: Job, batch: NewKeys, labels: list[bytes]) -> range:
     """For those that `all_fit`. Returns their rounds."""
     call, first = batch.like.call, job.submitted + 1
-    shared = call.version, (), False, (call.owner,) if call.owner else (), False, call.meta or None
+    version = call.run_version if jobs.format > 6 else call.version
+    shared = version, (), False, (call.owner,) if call.owner else (), False, call.meta or None
     columns = batch.inputs, batch.keys, labels, batch.requests, batch.hashes
     job.queue += map(Queued, *columns, *map(repeat, shared))
     job.labels.update(zip(labels, zip(count(first), batch.hashes), strict=True))

@@ -1,0 +1,25 @@
+# Bug 526: graded keys were paid for again, or a run went to the wrong version
+
+**Found by** an independent model tester of the clients. Two known issues were of the same kind, and a review found that the test of one had been turned round.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `enqueue`, `--detach`, a file of over 2 MiB and an HTTP batch regraded a file that had new records on top. | Each chose from its own few first keys. | All take one sample, in `client/versions.py`: the first 16 keys and 1,008 spread over the rest. If none of a partial sample is graded, the job's other grades decide. `enqueue` reads an iterator ahead until it meets a graded key. |
+| `enqueue` and an HTTP batch gave everything to a broken version beside a sound one. | They ran no trial. | They share one: three probes, and 5 s. |
+| One `enqueue` into a paused job with no workers was split over two versions. | Its inputs were queued as single submits are. | They are queued as unchosen. The leader tries a version on eight at a time, and the first opening under one that has graded binds the rest, on every replica. A trial that the driver cannot finish ends the same way. |
+| By reading: a run took a version as proven because it had rounds open. | Unsealed rounds counted as grades. | Only settled grades prove one. |
+
+**Weighed and dropped.** Binding a paused job's new keys to the version of its stored grades would seal them all short if only a newer version came back. They only favour it.
+Marking a run's inputs by their owner would not outlast a backup.
+
+**What no fix can do.**
+
+- Two generators, of files that two versions graded, can start with the same N new keys. `map(window=N)` may read no more before it gives a grade, and must then keep to that version.
+  It cannot tell them apart, so one moves. With no `window`, reading further than 256 would run that many more inputs of a driver that stops early. See `tests/known/test_142_new_keys_first.py`.
+- A batch's reply names its version and its rounds' numbers. If no round can end before the reply, as in a paused or busy job or under a version that is slow to fail, nothing shows which version is broken.
+  With `after`, or with no keys and `attempts=1`, no round may be asked twice. See `tests/known/test_167_batch_with_after.py`.
+
+**Tests.** `tests/client/test_one_chooser.py`, `tests/seats/test_unchosen.py`, and the batch's test in `tests/client/test_paid_once.py`, as it was before it was turned round.
+
+**Cost.** Shard format 7 and link protocol 7. A choice looks up 1,024 keys and not 64. While several versions are served and none has graded the job, `enqueue` and a batch
+take up to 5 s longer, and an unchosen queue runs eight rounds at a time until its first grade. Speed was not measured.

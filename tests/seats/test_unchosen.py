@@ -1,0 +1,50 @@
+"""A run whose driver could choose no version gets one from the shard."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tallyhouse import values
+from tallyhouse.rounds.replicated import unchosen
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.wire.calls import Submit
+from tests.replica.test_spools import paused_story, send
+from tests.seats.bench import FAIL, Bench
+
+
+def enqueue(bench, count):
+    for n in range(count):
+        call = Submit(job=1, input=values.encode(n), request=b"%d" % n, key=str(n), is_chosen=True)
+        bench.shards[1].leader.command(CheckedSubmit(call, 1 << 30), id)
+
+
+@pytest.mark.parametrize("elected_s", [0.1, 0.7])
+def test_it_keeps_to_one_through_an_election(elected_s):
+    bench = Bench()
+    bench.hire("abc", work_s=0.2, version="v1")
+    bench.hire("abc", work_s=0.2, version="v2")
+    enqueue(bench, 20)
+    bench.run(elected_s)
+    bench.elect()
+    bench.run(10)
+    assert list(Counter((seal.status, seal.version) for seal in bench.seals).values()) == [20]
+
+
+def test_a_version_that_is_slow_to_fail_spoils_only_its_trial():
+    bench = Bench()
+    bench.hire("abc", work_s=0.1, version="sound", slots=32)
+    bench.hire("abca", work_s=6, value=FAIL, version="broken", slots=32)
+    enqueue(bench, 50)
+    bench.run(20)
+    got = Counter((seal.status, seal.version) for seal in bench.seals)
+    assert got == {("short", "broken"): 8, ("complete", "sound"): 42}
+
+
+def test_inputs_on_disk_are_bound_too_and_single_submits_are_not():
+    with paused_story() as story:
+        send(story, [replace(story.submit(f"k{n}"), is_chosen=n % 3 != 2, favours="v") for n in range(9)])
+        job = story.leader.apps[1].service.machine.jobs[1]
+        assert len(job.spool) == 5
+        unchosen.bind(job, job.queue[0].version, "v")
+        assert [job.queued(number).version for number in range(1, 10)] == ["v", "v", ""] * 3
