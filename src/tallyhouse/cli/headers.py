@@ -33,6 +33,14 @@ _USUAL_NAMES = frozenset(
     word
     """.split()  # noqa: SIM905
 )
+_NAMES_OF_TEXTS = frozenset(  # which are names above sentences, but no sign in a list of words
+    """
+    antwoord arabic assistant back chinese chosen claim definition deutsch domanda dutch english español
+    evidence feedback français french front german headline hindi human italian japanese korean original
+    paraphrase pergunta portuguese rejected reply resposta risposta russian réponse spanish vraag
+    вопрос ответ 问题 答案 回答 質問 질문 답변
+    """.split()  # noqa: SIM905
+)
 _NUMBER = re.compile(r"[-+($€£]*[.,]?\d[\d\s.,:/+\-TZ]*(?:[eE][-+]?\d+)?[%)]?")  # or a date
 _NAME = re.compile(r"[^\W\d]+[^\s.?!。\uff1f\uff01:@]*(?: \S+){0,2}|[^\W\d]\w*(?:[.:]\w+)+")
 _SENTENCE_END = tuple(".?!。\uff1f\uff01")
@@ -79,7 +87,7 @@ def check_header(rows: Sequence[Row]) -> None:
             f"line {first.line}, {shown(first.cells)}. Remove what is above the header, or give --header if "
             f"line {first.line} names the columns"
         )
-    if not is_header(first.cells, cells[1:]):
+    if not is_header(first.cells, cells[1:]) or _is_only_shorter(first.cells, cells[1:]):
         raise Invalid(
             f"line {first.line}, {shown(first.cells)}, may be a record and not a header. If the file has no "
             "header, name its columns with --columns A,B,C. If this line names them, give --header"
@@ -92,6 +100,29 @@ def is_header(row: list[str], below: list[list[str]]) -> bool:
     if is_blank(row[1:]):
         return weight(row, below) > 0 and _names_the_only_column(row[0].strip(), below)
     return weight(row, below) >= ENOUGH
+
+
+def _is_only_shorter(row: list[str], below: list[list[str]]) -> bool:
+    """Whether its cells differ from the texts below only in length, as `Hello,Hallo` in a phrase book."""
+    for at, cell in enumerate(map(str.strip, row)):
+        column = _column(below, at)
+        if not cell and not (at == 0 and _is_index(column)):
+            continue
+        if not cell or is_usual_name(cell) or cell.lower() in _NAMES_OF_TEXTS:
+            return False
+        if sum(_is_spelt_otherwise(cell, text) or not _is_words(text) for text in column) >= MOST * len(
+            column
+        ):
+            return False
+    return True
+
+
+def _is_words(cell: str) -> bool:
+    return not is_number(cell) and (" " in cell or is_name(cell) or not cell.isascii() or cell[-1] in ".?!")
+
+
+def _column(rows: list[list[str]], at: int) -> list[str]:
+    return [text for row in rows if at < len(row) and (text := row[at].strip())]
 
 
 def _is_index(column: list[str]) -> bool:
@@ -127,11 +158,7 @@ def _rivals(first: list[str], row: list[str], below: list[list[str]]) -> bool:
 
 def weight(row: list[str], below: list[list[str]]) -> int:
     """Higher the more there is to show that the row holds names, and not data."""
-    total = 0
-    for at, cell in enumerate(row):
-        column = [text for other in below if at < len(other) and (text := other[at].strip())]
-        total += _cell_weight(cell.strip(), column)
-    return total
+    return sum(_cell_weight(cell.strip(), _column(below, at)) for at, cell in enumerate(row))
 
 
 def _cell_weight(cell: str, column: list[str]) -> int:
@@ -154,15 +181,20 @@ def _pattern(cell: str) -> str:
 def _stands_out(name: str, column: list[str], kinds: list[Kind]) -> bool:
     """Whether a name is unlike nearly every cell below it."""
     unlike = sum(
-        (kind is not Kind.NAME and name.count(" ") < 2)
-        or (bool(_DIGITS.search(cell)) and not _DIGITS.search(name))
+        (kind is not Kind.NAME and name.count(" ") < 2) or _is_spelt_otherwise(name, cell)
+        for cell, kind in zip(column, kinds, strict=True)
+    )
+    return bool(column) and unlike >= MOST * len(column)
+
+
+def _is_spelt_otherwise(name: str, cell: str) -> bool:
+    return (
+        (bool(_DIGITS.search(cell)) and not _DIGITS.search(name))
         or (name.islower() and cell[0].isupper())
         or (name.isascii() and not any(map(str.isascii, cell)))
         or ("_" in name and "_" not in cell)
         or (len(name) == 1 and name.isascii() and len(cell) > 1)
-        for cell, kind in zip(column, kinds, strict=True)
     )
-    return bool(column) and unlike >= MOST * len(column)
 
 
 def _kind(cell: str) -> Kind:

@@ -145,10 +145,7 @@ class LargeInputs:
 
     def __iter__(self) -> Iterator[Input]:
         with _naming(self._path):
-            try:
-                yield from self._read()
-            except NeedsWholeFile:
-                raise Invalid("it changed while it was being read") from None
+            yield from self._read()
 
     def _read(self) -> Iterator[Input]:
         keying = _Keying(self._file.format, *self._fields)

@@ -24,6 +24,7 @@ from tallyhouse.cli.json_files import each_value, json_records, json_values
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.rows import Row, csv_reader, is_blank, is_padded, unclosed_cell
 from tallyhouse.cli.tables import Dialect, Reading, check_no_zeros, further_records, read_table
+from tallyhouse.cli.unchanging import Unchanging
 from tallyhouse.errors import Invalid
 
 PIECE_CHARS = 1 << 18
@@ -50,8 +51,8 @@ class Piece(Protocol):
 class LargeFile:
     def __init__(self, file: BinaryIO, suffix: str, layout: Layout) -> None:
         """Raises NeedsWholeFile for other formats, as may `pieces`."""
-        self._file, self._layout = file, layout
-        self._is_utf16 = file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+        self._file, self._layout = io.BufferedReader(Unchanging(file)), layout
+        self._is_utf16 = self._file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
         self._named = named_format(suffix)
         if (layout.format or self._named) == "parquet" or layout.records_path is not None:
             raise NeedsWholeFile
