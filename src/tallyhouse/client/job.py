@@ -78,7 +78,7 @@ class Job:
         )
         self._details = Details(info.id, info.name, self._forward)
         self._maps = Maps(connection, info.id, info.name)
-        self._owner = b""  # of the inputs that it maps: see sync.Run
+        self._owner = b""  # of the inputs that it maps or enqueues: see sync.Run
 
     def __repr__(self) -> str:
         return f"<Job {self.name!r}>"
@@ -238,8 +238,8 @@ class Job:
         return Seal(await self._whole(records[0]), self)
 
     async def latest_short(self) -> "Seal":
-        """The seal of the latest short round. NotFound if there has been none."""
-        return await self.seal(await self._forward(FindShort(job=self.id), int))
+        """The seal of the latest round that has settled short. NotFound if there has been none."""
+        return await self.seal(await self._forward(FindShort(job=self.id), int), ordered=False)
 
     async def progress(self, round: int | None = None, *, key: Key | None = None) -> Progress:
         """How far an open or queued round has got, by default the oldest. NotFound for any other."""
@@ -381,6 +381,7 @@ class Job:
         meta: Meta | None,
     ) -> Enqueuer:
         model = self._submit_model(self._named.at(version), retry, replace, meta)
+        model.owner = self._owner
         return Enqueuer(model, self._caller, self._in_time, on_conflict)
 
     def _submit_model(self, named: Named, retry: AskAgain, replace: bool, meta: Meta | None) -> Submit:

@@ -281,7 +281,7 @@ class Job:
 
 
 class Run(Job):
-    """For one run of `tallyhouse submit`. The job knows which queued inputs only its `map` was given."""
+    """For one run of `tallyhouse submit`. The job knows which queued inputs only it was given."""
 
     def __init__(self, job: Job, keys: list[str], before_waiting: Callable[[], None]) -> None:
         """`keys` are some of its file's, which can be read again."""

@@ -9,7 +9,7 @@ that are in memory, which is why the leader looks before it logs.
 from msgspec.structs import replace
 
 from tallyhouse import limits, values
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, share_of
 from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.history import unspooling
@@ -58,6 +58,8 @@ async def all_rounds(
     """
     is_expired = last.expires <= archive.clock()
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
+    if call and call.retry == "thin" and _has_waves(job) and last.status in ("complete", "partial"):
+        is_described &= last.is_thin  # or else only its seal can tell
     if is_described and not is_expired and not last.earlier:
         return [last]
     if is_expired or is_described:
@@ -71,13 +73,16 @@ async def all_rounds(
     wanted = [records.seal_key(job.id, number) for number, _ in sealed]
     wanted += [records.order_key(job.id, records.key_label(key))] if last.earlier else []
     bodies = await archive.get(wanted)
-    for (_, input_hash), body in zip(sealed, bodies, strict=False):
-        if body is not None and not (seal := records.seal_decoder.decode(body)).cancelled:
+    expired = {}
+    for (number, input_hash), body in zip(sealed, bodies, strict=False):
+        if body is None:
+            expired[number] = input_hash
+        elif not (seal := records.seal_decoder.decode(body)).cancelled:
             rounds += _sealed(job, seal, input_hash, call)
     order = records.order_decoder.decode(bodies[-1]) if last.earlier and bodies[-1] else []
     by_number = {asked.round: asked for asked in rounds}
     displaced = next((by_number[number] for number in order if number in by_number), None)
-    if displaced and displaced.round != order[0] and (current := dict(sealed).get(order[0])):
+    if displaced and displaced.round != order[0] and (current := expired.get(order[0])):
         rounds.append(Asked(order[0], current, b"", displaced.version, "expired", displaced.needs))
     return sorted(rounds, key=lambda asked: _place(asked.round, order))
 
@@ -94,6 +99,11 @@ async def sample_graders(archive: Archive, job: Job) -> list[str | None]:
             if (size := size + len(body)) > SAMPLE_BYTES:
                 break
     return [version for version in graders if version not in (ANY_VERSION, UNDECIDED)]
+
+
+def _has_waves(job: Job) -> bool:
+    """A seal's fan-out is then that of the waves that were offered, and not the whole."""
+    return bool(job.spec.wave or job.first_spec.wave)
 
 
 def _place(number: int, order: list[int]) -> tuple[int, int]:
@@ -125,6 +135,8 @@ def _unsealed(machine: Machine, job: Job, number: int, spooled: dict[int, Queued
 def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) -> list[Asked]:
     """It is empty if the seal's version cannot be told."""
     asked = records.asked_by(seal, input_hash, job.spec)
+    if _has_waves(job) and seal.closed_by != "decided" and seal.fresh < seal.fanout:
+        asked.is_thin |= seal.fresh < share_of(job.spec.quorum, job.spec.fanout)
     if asked.needs is None:
         asked.needs = job.spec.need.tags if job.needs_in_format_2 is None else job.needs_in_format_2
     if is_of_unknown_version(seal.version, seal.question, input_hash, seal.key):

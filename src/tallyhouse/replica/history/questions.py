@@ -108,9 +108,14 @@ def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> F
     """For the record of the key's next round, which is for that version.
 
     It is the key's grades, and the short rounds that show a current input or are another version's answer.
+    An unsealed round may yet be withdrawn, so it takes no other's place. Of many, those in between are left.
     """
-    grades = [asked for asked in rounds if asked.has_grade][: limits.EARLIER_ROUNDS]
-    firsts = {(asked.version, asked.needs): asked for asked in reversed(rounds)}.values()
+    most = limits.EARLIER_ROUNDS
+    unsealed = [asked for asked in rounds if asked.status == "unsealed"]
+    sealed = [asked for asked in rounds if asked.status != "unsealed"]
+    forgotten = unsealed[most:-most] + [asked for asked in sealed if asked.has_grade][most:]
+    grades = [asked for asked in rounds if asked.has_grade and asked not in forgotten]
+    firsts = {(asked.version, asked.needs): asked for asked in reversed(sealed)}.values()
     shorts = [
         asked
         for asked in firsts

@@ -44,12 +44,7 @@ class Reads:
         for seal in seals:
             if seal.job_id in self._waiting:
                 self.wake(seal.job_id, [seal])
-            if (
-                seal.status == "short"
-                and not seal.cancelled
-                and (job := self._shard.machine.jobs.get(seal.job_id))
-            ):
-                self._note_short(job.id, job.short, seal.round)
+        self._follow_shorts(seals)
         if not self._shard.leader:
             for job_id in list(self._waiting):
                 self.wake(job_id)
@@ -107,7 +102,7 @@ class Reads:
             if number := max((n for n, status in statuses.items() if status == "short"), default=0):
                 self._note_short(job_id, shorts, number)
                 return number
-            if not statuses:
+            if not statuses and end <= job.sealed:
                 break
         raise Expired(f"the latest short round of job {job.name!r} has expired")
 
@@ -192,6 +187,18 @@ class Reads:
         if job is None or job.state == "deleted":
             return False
         return not ready_rounds(job, call, 1) and not _is_over(job, call)
+
+    def _follow_shorts(self, seals: list[SealRecord]) -> None:
+        """Rounds settle in any order, so one is the latest only by comparison with all the others."""
+        by_job: dict[int, list[int]] = {}
+        for seal in seals:
+            if seal.status == "short" and not seal.cancelled:
+                by_job.setdefault(seal.job_id, []).append(seal.round)
+        for job_id, numbers in by_job.items():
+            if job := self._shard.machine.jobs.get(job_id):
+                known, _ = self._shorts.get((self._shard.machine.epoch, job_id), (0, 0))
+                if known + len(numbers) == job.short or max(numbers) == job.sealed + len(job.early):
+                    self._note_short(job_id, job.short, max(numbers))
 
     def _note_short(self, job_id: int, shorts: int, number: int) -> None:
         if len(self._shorts) > 2 * limits.JOBS:  # most have been deleted
