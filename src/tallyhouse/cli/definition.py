@@ -1,7 +1,7 @@
 """A job's definition as command-line options."""
 
 import ast
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, TypeVar, get_args
 
 import click
@@ -14,6 +14,7 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.model.stopping import Lead, StdErr, Until
 
 F = TypeVar("F", bound=Callable[..., Any])
+Amounts = Mapping[str, float | None]  # None removes one
 
 _KINDS = {kind.__name__: kind for kind in get_args(Aggregate) if kind is not Fields}
 _RULES: dict[str, Callable[[Any], Until]] = {"lead": Lead, "stderr": StdErr}
@@ -54,7 +55,7 @@ def settings_options(command: F) -> F:
         metavar="NAME=AMOUNT",
         multiple=True,
         callback=_parse_budget,
-        help="Start no round once its tasks have spent this much. Repeat it for each name.",
+        help="Start no round once its tasks have spent this much. Repeatable. NAME=none removes one.",
     )(command)
     click.option(
         "--until", metavar="RULE", callback=_parse_until, help="With --wave: 'Lead(4)' or 'StdErr(0.1)'."
@@ -97,12 +98,20 @@ def _parse_panel(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) 
     return panel or None
 
 
-def _parse_budget(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, float] | None:
+def _parse_budget(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> Amounts | None:
     try:
-        amounts = named_texts(pairs, "tokens=5e6").items()
-        return {name: int(text) if text.isdecimal() else float(text) for name, text in amounts} or None
+        return {name: _amount(text) for name, text in named_texts(pairs, "tokens=5e6").items()} or None
     except ValueError as error:
         raise click.BadParameter(f"{error}; write it as in tokens=5e6") from None
+
+
+def _amount(text: str) -> float | None:
+    return None if text == "none" else int(text) if text.isdecimal() else float(text)
+
+
+def budget_with(budget: Amounts | None, changes: Amounts) -> dict[str, float] | None:
+    """Names that are not given keep their amounts."""
+    return {name: most for name, most in {**(budget or {}), **changes}.items() if most is not None} or None
 
 
 def named_texts(pairs: tuple[str, ...], example: str) -> dict[str, str]:

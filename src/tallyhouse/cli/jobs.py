@@ -7,7 +7,7 @@ import msgspec
 
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
-from tallyhouse.cli.definition import given, parse_aggregate, parse_input, settings_options
+from tallyhouse.cli.definition import budget_with, given, parse_aggregate, parse_input, settings_options
 from tallyhouse.cli.seals import export, watch
 from tallyhouse.client.sync import Job
 from tallyhouse.errors import Invalid
@@ -87,6 +87,8 @@ def update(name: str, input_: str | None, profile: str | None, as_json: bool, **
     standing = None if input_ is None else parse_input(input_)
     with connected(profile) as client:
         found = attach(client, name)
+        if "budget" in settings:
+            settings["budget"] = budget_with(found.spec.budget, settings["budget"])
         if settings:
             found.update(**settings)
         if input_ is not None:

@@ -220,7 +220,7 @@ class _Rows:
             or len(places) != bool(key_field)
         ):
             return None
-        firsts = set(map(itemgetter(0), rows))
+        firsts = set(map(str.strip, map(itemgetter(0), rows)))
         if not firsts.isdisjoint(["", *names.values()]) or "\ufeff" in "".join(firsts):
             return None
         return list(map(itemgetter(places[0]), rows)) if places else len(rows)

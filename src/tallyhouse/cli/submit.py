@@ -41,10 +41,14 @@ class _Tally:
     short_keys: list[str] = field(default_factory=list)
     short_versions: set[str | None] = field(default_factory=set)
     changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
+    first_short: Seal | None = None
+    stopped: int = 0  # rounds, before or after they started
 
     def add(self, seal: Seal) -> None:
         self.statuses[seal.status] += 1
+        self.stopped += seal.cancelled or (seal.closed_by == "cancelled" and not seal.reused)
         if seal.status == "short":
+            self.first_short = self.first_short or seal
             self.short_keys.append(str(seal.key))
             self.short_versions.add(seal.version)
         else:
@@ -132,28 +136,41 @@ def submit(
         else:
             keys = inputs.sample_keys
         if found.info().state == "paused":
-            resume = shlex.join(["tallyhouse", "job", "resume", name])
+            resume = _suggestion("job", "resume", name)
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
         pairs = _pairs(file, inputs, found.spec.fanout)
         output = _Output(found, len(inputs), as_json, tally)
         job = Run(found, keys, output.flush)
-        if detach:
-            _tell_queued(job, job.enqueue(pairs, **asking), as_json)
-            _check_conflicts(tally)
-            return
-        seals = job.map(pairs, ordered=not unordered, timeout=timeout, window=window, **asking)
         try:
-            with closing(cast(Generator[Seal, None, None], seals)):
-                output.print(seals)
+            if detach:
+                _tell_queued(job, job.enqueue(pairs, **asking), as_json)
+            else:
+                seals = job.map(pairs, ordered=not unordered, timeout=timeout, window=window, **asking)
+                with closing(cast(Generator[Seal, None, None], seals)):
+                    output.print(seals)
         except KeyboardInterrupt:
             _withdraw(job, tally)
             raise SystemExit(INTERRUPTED) from None
     _summarize(name, tally)
+    left = len(inputs) - tally.statuses.total() - len(tally.changed_keys) if timeout else 0
+    if timeout and (left or tally.stopped):
+        _tell_timeout(left, tally.stopped)
     _check_conflicts(tally)
-    if left := len(inputs) - tally.statuses.total():
-        click.echo(f"Time ran out before {counted(left, 'record')}. Run the same command to go on.", err=True)
     if tally.short_keys or left:
         raise SystemExit(SOME_SHORT)
+
+
+def _tell_timeout(left: int, stopped: int) -> None:
+    before = f" before {counted(left, 'record')}" if left else ""
+    during = f", and stopped {counted(stopped, 'round')}" if stopped else ""
+    click.echo(f"Time ran out{before}{during}. Run the same command to go on.", err=True)
+
+
+def _suggestion(*words: str) -> str:
+    """A command for the same cluster."""
+    context = click.get_current_context()
+    is_given = context.get_parameter_source("profile") is click.core.ParameterSource.COMMANDLINE
+    return shlex.join(["tallyhouse", *words, *["--profile", str(context.params["profile"])] * is_given])
 
 
 def _tell_queued(job: Job, records: int, as_json: bool) -> None:
@@ -218,7 +235,7 @@ class _Output:
 
 def _withdraw(job: Run, tally: _Tally) -> None:
     """Only its own inputs, since other drivers may share the job."""
-    stop = shlex.join(["tallyhouse", "job", "cancel", job.name])
+    stop = _suggestion("job", "cancel", job.name)
     click.echo(f"\nWithdrawing the inputs that have not started. If this is cut short: {stop}", err=True)
     job.withdraw()
     _summarize(job.name, tally)
@@ -239,9 +256,12 @@ def _summarize(job: str, tally: _Tally) -> None:
     if rounds:
         counts = ", ".join(f"{count:,} {status}" for status, count in sorted(tally.statuses.items()))
         click.echo(f"{counted(rounds, 'round')}: {counts}.", err=True)
-    if tally.short_keys:
+    if first := tally.first_short:
         click.echo(f"Short: {_some(tally.short_keys)}.", err=True)
-        explain = shlex.join(["tallyhouse", "explain", job, "--key", tally.short_keys[0]])
+        is_by_key = not (first.cancelled or click.get_current_context().params["version"])
+        explain = _suggestion(
+            "explain", job, *(["--key", str(first.key)] if is_by_key else [str(first.round)])
+        )
         click.echo(f"To see why: {explain}", err=True)
 
 

@@ -63,7 +63,7 @@ class BaseSeal:
 
     def to_dict(self) -> dict[str, Any]:
         """Builtins that JSON can hold, as HTTP gives them. A short round's `value` is None."""
-        return summary(self.record, self._spec.aggregate) | {"key": self.key}
+        return summary(self.record, self._spec.aggregate)
 
     def __iter__(self) -> Iterator[tuple[str, Any]]:
         return iter(self.to_dict().items())
