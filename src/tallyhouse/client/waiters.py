@@ -4,10 +4,12 @@ A job's rounds seal in order, so one poll for the lowest round that is wanted se
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
-from tallyhouse.client.awaited import Answers, Awaited
+from tallyhouse.client.awaited import SPAN, Answers, Awaited
 from tallyhouse.client.connection import Deadline
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobInfo
@@ -104,7 +106,7 @@ class Waiters:
 
 
 class SettledWaiters:
-    """The same for answers in any order."""
+    """The same for answers in any order. Only rounds that are near each other share a poll."""
 
     def __init__(
         self,
@@ -115,10 +117,7 @@ class SettledWaiters:
     ) -> None:
         """`ask` has no deadline."""
         self._job_id, self._poll, self._own_polls = job_id, poll, 0
-        self._awaited = Awaited[asyncio.Future[list[SealRecord]]](
-            job_id, name, ask, self._deliver, self._fail
-        )
-        self._futures: set[asyncio.Future[list[SealRecord]]] = set()
+        self._spans = defaultdict[int, _Span](partial(_Span, job_id, name, ask))
 
     async def seal(self, number: int, deadline: Deadline) -> list[SealRecord]:
         if self._own_polls < OWN_POLLS:
@@ -128,6 +127,27 @@ class SettledWaiters:
                 return await self._poll(call, deadline)
             finally:
                 self._own_polls -= 1
+        span = self._spans[number // SPAN]
+        try:
+            return await span.seal(number, deadline)
+        finally:
+            if not span:
+                del self._spans[number // SPAN]
+
+
+class _Span:
+    """The calls that share one poll."""
+
+    def __init__(self, job_id: int, name: str, ask: Ask) -> None:
+        self._awaited = Awaited[asyncio.Future[list[SealRecord]]](
+            job_id, name, ask, self._deliver, self._fail
+        )
+        self._futures: set[asyncio.Future[list[SealRecord]]] = set()
+
+    def __bool__(self) -> bool:
+        return bool(self._futures)
+
+    async def seal(self, number: int, deadline: Deadline) -> list[SealRecord]:
         future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
         self._futures.add(future)
         self._awaited.add_one(number, future)

@@ -35,6 +35,7 @@ class Reads:
     def __init__(self, shard: Shard, archive: Archive, recent: RecentSeals, confirmer: Confirmer) -> None:
         self._shard, self._archive, self._recent, self._confirmer = shard, archive, recent, confirmer
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
+        self._counts: dict[int, tuple[int, int]] = {}  # of those jobs, as their waits began
         # By epoch and job: how many were short, and the latest of them.
         self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
 
@@ -45,12 +46,13 @@ class Reads:
             if seal.job_id in self._waiting:
                 self.wake(seal.job_id, [seal])
         self._follow_shorts(seals)
-        if not self._shard.leader:
-            for job_id in list(self._waiting):
+        for job_id, counts in list(self._counts.items()):
+            if not self._shard.leader or job_id not in self._waiting or self._counts_of(job_id) != counts:
                 self.wake(job_id)
         return len(self._waiting) < waiting
 
     def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
+        self._counts.pop(job_id, None)
         for future in self._waiting.pop(job_id, ()):
             if not future.done():
                 future.set_result(seals or [])
@@ -182,6 +184,11 @@ class Reads:
             )
         return outcomes.tobytes()
 
+    def _counts_of(self, job_id: int) -> tuple[int, int]:
+        """Rounds that settled while queued can seal, and end their job, in an entry that has no seal."""
+        job = self._shard.machine.jobs.get(job_id)
+        return (job.sealed, job.ended) if job else (0, True)
+
     def _is_to_come(self, call: ReadSeals) -> bool:
         job = self._shard.machine.jobs.get(call.job)
         if job is None or job.state == "deleted":
@@ -226,6 +233,7 @@ class Reads:
         future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
         waiting = self._waiting.setdefault(job_id, set())
         waiting.add(future)
+        self._counts.setdefault(job_id, self._counts_of(job_id))
         try:
             return await future
         finally:
