@@ -70,6 +70,7 @@ def test_the_iterating_guide(cluster, reader):
     reader.start("pods.py")
     assert "converged" in reader.run("python steer.py")
     assert reader.run("python steps.py; python steps.py") == "reached 1.0\n" * 2
+    assert reader.run("python steer.py") == "an earlier run closed the job\n"
 
 
 def test_the_testing_page(reader):
