@@ -49,6 +49,22 @@ def test_an_input_that_kills_its_workers_is_named_with_their_version(shared, cli
     assert "version '7'" in str(told) and exported(shared, job)["version"] == "7"
 
 
+def test_such_an_input_is_named_at_the_default_patience_too(shared, client):
+    body = """
+        @worker.handler("frail")
+        def grade(task):
+            os._exit(1)
+    """
+    with contextlib.ExitStack() as fleet:
+        for _ in range(4):
+            fleet.enter_context(script(shared.profile("worker"), body))
+        client.wait_for_workers(4, handler="frail", timeout=60)
+        job = client.job("frail", handler="frail", aggregate=th.Sum(), fanout=1, deadline=5)
+        told = job.submit("poison", key="essay-13").result(30).explain()
+    assert told.causes[0].startswith("The workers that took this input (key 'essay-13')")
+    assert "isolate=True" in told.causes[0] and told.retried == 1
+
+
 def test_a_round_that_no_seat_can_add_to_says_so_and_when(shared, crew):
     def abstain(task, number):
         raise th.Abstain("not my subject")

@@ -64,6 +64,13 @@ def test_a_full_queue_refuses_a_submit_and_has_a_map_say_why_it_waits(shared, cr
     accepted = job.info().submitted
     with pytest.raises(th.Overloaded, match=f"{job.name!r} has inputs queued from"):
         job.submit(0, key="more")
+
+    async def flood():
+        async with th.aio.connect(shared.profile()) as client:
+            same = await client.job(job.name)
+            return await asyncio.gather(*map(same.submit, range(16_000)), return_exceptions=True)
+
+    assert Counter(map(type, asyncio.run(flood()))) == {th.Overloaded: 16_000}
     assert job.submit(bytes(1_000_000), key="0").round == 1 and job.info().submitted == accepted
     crew.hire(lambda task, number: 1, 2)
     with ThreadPoolExecutor(1) as pool:
@@ -82,11 +89,12 @@ def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(
     flooded, other = crew.job(th.Sum(), paused=True), crew.job(th.Sum(), fanout=1, deadline=20)
 
     async def flood():
-        async with th.aio.connect(shared.profile(), timeout=None) as client:
+        async with th.aio.connect(shared.profile()) as client:
             job = await client.job(flooded.name)
             outcomes, before = [], -FLOOD_INPUTS
             while (submitted := (await job.info()).submitted) <= limits.QUEUED_INPUTS:
                 assert submitted >= before + FLOOD_INPUTS  # fewer are no flood, however slow the host
+                assert len(outcomes) < 20 * limits.QUEUED_INPUTS
                 before = submitted
                 wave = map(job.submit, range(16_000))  # over what a node holds at once
                 outcomes += await asyncio.gather(*wave, return_exceptions=True)
