@@ -288,7 +288,7 @@ class Intake:
                 call = replace(call, replace=False, retry=False, instead_of=0)
             best, rounds = await self._round_for(job, call, key, last)
             if best is not None and call.only_finds:
-                return best.round
+                call = replace(call, replace=False)  # it still shares a round that has yet to settle
             if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
                 best = None
             if best is not None:
