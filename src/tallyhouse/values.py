@@ -8,6 +8,7 @@ values can be different bytes, and whatever compares or hashes encoded values mu
 """
 
 import base64
+import contextlib
 import dataclasses
 import enum
 import json
@@ -16,7 +17,7 @@ import re
 import reprlib
 import struct
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence, Set
 from typing import Any
 
 import msgspec
@@ -178,14 +179,37 @@ def _lower(value: Any, depth: int) -> Any:
 
 
 def _lower_model(model: Any, depth: int) -> Any:
-    """One of pydantic's. Its JSON form has text for dates and the like, but holds no bytes or arrays."""
+    """One of pydantic's. Its JSON form has text for dates and the like, but spoils bytes and infinities."""
+    fields = model.model_dump()
     try:
-        return _lower(model.model_dump(), depth)
+        return _lower(fields, depth)
     except TypeError as error:
         try:
-            return _lower(model.model_dump(mode="json"), depth)
+            return _lower(_sendable(fields, model.model_dump(mode="json")), depth)
         except ValueError:
             raise error from None
+
+
+def _sendable(part: Any, as_json: Any) -> Any:
+    """A part of a model, in its JSON form only where it has no other. Sets are sorted."""
+    with contextlib.suppress(TypeError):
+        return decode(encode(_with_sorted_sets(part)))
+    if isinstance(part, dict) and isinstance(as_json, dict) and len(part) == len(as_json):
+        items = map(part.get, as_json) if part.keys() == as_json.keys() else part.values()
+        return dict(zip(as_json, map(_sendable, items, as_json.values()), strict=True))
+    if isinstance(part, Sequence) and isinstance(as_json, list) and len(part) == len(as_json):
+        return list(map(_sendable, part, as_json))
+    return _in_order(as_json) if isinstance(part, Set) and isinstance(as_json, list) else as_json
+
+
+def _with_sorted_sets(part: Any) -> Any:
+    if isinstance(part, Set):
+        return _in_order(list(map(_with_sorted_sets, part)))
+    return list(map(_with_sorted_sets, part)) if isinstance(part, tuple) else part
+
+
+def _in_order(members: list[Any]) -> list[Any]:
+    return sorted(members) if set(map(type, members)) in ({str}, {int}) else sorted(members, key=encode)
 
 
 def _builtin(value: object) -> object:

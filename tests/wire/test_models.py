@@ -43,3 +43,14 @@ def test_what_cannot_be_sent_is_a_type_error():
     for bad in Essay, Grade, circular, Essay("a", object()), Grade(score=1, extra=object()):
         with pytest.raises(TypeError):
             encode(bad)
+
+
+def test_a_date_changes_nothing_beside_it():
+    day, rest = datetime.date(2020, 1, 2), [b"abc", {"no": -np.inf}]
+    assert decode(encode(Grade(score=1, extra={1: [day, *rest]})))["extra"] == {"1": ["2020-01-02", *rest]}
+
+
+def test_a_models_sets_are_the_same_in_every_run():
+    words, days = list("abcdefghij"), [datetime.date(2020, 1, n) for n in range(1, 10)]
+    sent = decode(encode(Grade(score=1, extra=[set(words), set(days), {frozenset(words)}])))
+    assert sent["extra"] == [words, list(map(str, days)), [words]]
