@@ -9,13 +9,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from tallyhouse import values
+from tallyhouse import limits, values
 from tallyhouse.client.items import Item, OnConflict
 from tallyhouse.client.versions import PROBES, lookup, on_trial, probe
 from tallyhouse.client.window import Pair, item_of
 from tallyhouse.errors import Conflict, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED, JobInfo
-from tallyhouse.model.notes import meta_bytes
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
@@ -76,10 +75,14 @@ class Enqueuer:
             unsent += ((item.given_key, values.decode(item.input)) for item in left)
 
     def _batches(self, pairs: Iterable[Pair]) -> Iterator[list[Item]]:
-        batch, size, beside = list[Item](), 0, meta_bytes(self._model.meta)
+        batch, size, beside = (
+            list[Item](),
+            0,
+            self._model.shared_bytes + limits.NAME_CHARS,
+        )  # for a version to come
         for item in map(item_of, pairs):
             self._held.append(item)
-            size += (more := len(item.input) + len(item.key.encode()) + beside)
+            size += (more := item.size + beside)
             if len(batch) == BATCH_INPUTS or (batch and size > BATCH_BYTES):
                 yield batch
                 batch, size = [], more

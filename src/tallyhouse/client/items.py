@@ -40,6 +40,10 @@ class Item:
     expired: int = 0  # a reused round, whose seal was gone by the time that it was read
 
     @property
+    def size(self) -> int:
+        return len(self.input) + len(self.key.encode())
+
+    @property
     def is_answered(self) -> bool:
         return self.round > 0
 

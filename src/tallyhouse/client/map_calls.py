@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from tallyhouse.client.connection import Deadline
 from tallyhouse.client.window import log
 from tallyhouse.errors import Overloaded
-from tallyhouse.model.notes import meta_bytes
 from tallyhouse.wire.caller import Caller
 from tallyhouse.wire.calls import BATCH_BYTES, Refusal, Submit, SubmitMany, Taken
 
@@ -68,11 +67,12 @@ class MapCalls:
         With `seen`, an input is refused as Stale if it has been cancelled since.
         """
         parts, room = [list[Submit]()], BATCH_BYTES
-        beside = meta_bytes(call.submits[0].meta) if call.submits else 0  # a map's are all the same
+        beside = call.submits[0].shared_bytes if call.submits else 0  # a map's are all the same
         for submit in call.submits:
-            if (room := room - len(submit.input) - beside) < 0 and parts[-1]:
+            size = len(submit.input) + len((submit.key or "").encode()) + beside
+            if (room := room - size) < 0 and parts[-1]:
                 parts.append([])
-                room = BATCH_BYTES - len(submit.input) - beside
+                room = BATCH_BYTES - size
             parts[-1].append(submit)
         if len(parts) == 1:
             return await self._submit(call, seen)

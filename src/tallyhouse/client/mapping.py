@@ -176,7 +176,7 @@ class Mapper:
             async with asyncio.timeout(LEAVE_S), self._sending:
                 unsent = Retries(False)
                 unsent.add_first(self.window.unanswered)
-                while batch := unsent.take(BATCH_INPUTS, BATCH_BYTES, self._options.replace):
+                while batch := unsent.take(BATCH_INPUTS, BATCH_BYTES, self._options.replace, self._sizer()):
                     try:
                         taken = await self._send(batch)
                     except Overloaded as error:
@@ -242,8 +242,12 @@ class Mapper:
         if not self._is_out_of_time and (few := self._choice.room(self._retries.running)) is not None:
             most = min(most, few)
         each_key_once = self._options.replace or self._batch_bytes > BATCH_BYTES  # or one might pass another
-        batch = self._retries.take(most, self._batch_bytes, each_key_once)
+        batch = self._retries.take(most, self._batch_bytes, each_key_once, self._sizer())
         return batch, len(batch) if self._is_out_of_time or self._options.replace else room
+
+    def _sizer(self) -> Callable[[Item], int]:
+        shared = self._call(Item("", b"", b""), b"").shared_bytes
+        return lambda item: item.size + shared
 
     def _take_inbox(self) -> None:
         while self._inbox:

@@ -69,7 +69,13 @@ class Retries:
         self._is_slowed = is_slowed
         self._slowdowns += is_slowed
 
-    def take(self, most: int, most_bytes: int, each_key_once: bool = False) -> list[Item]:
+    def take(
+        self,
+        most: int,
+        most_bytes: int,
+        each_key_once: bool = False,
+        size_of: Callable[[Item], int] = lambda item: len(item.input),
+    ) -> list[Item]:
         """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
         sendable = self.sendable
         batch: list[Item] = []
@@ -81,7 +87,7 @@ class Retries:
                 if item.seal or not most:  # or else its key may have a grade from before this run
                     self._end(sendable.popleft(), item.fallback)
                     continue
-            most_bytes -= len(item.input)
+            most_bytes -= size_of(item)
             if (batch and most_bytes < 0) or item.key in keys:
                 break
             if each_key_once:

@@ -15,6 +15,7 @@ from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
 from tallyhouse.model.audit import Author
 from tallyhouse.model.job import UNCHOSEN, UNDECIDED, JobInfo, JobSpec
+from tallyhouse.model.notes import meta_bytes
 from tallyhouse.model.question import HASH_BYTES
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
@@ -81,6 +82,13 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     owner: Owner = b""
     meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
     favours: Annotated[str, Meta(max_length=limits.NAME_CHARS)] = UNDECIDED  # see `run_version`
+
+    @property
+    def shared_bytes(self) -> int:
+        """Of the texts that each submit of a run repeats, beside its key and input."""
+        return meta_bytes(self.meta) + len(
+            "".join([self.version or self.favours, *(self.needs or ())]).encode()
+        )
 
     @property
     def run_version(self) -> str | None:
