@@ -92,6 +92,10 @@ DAMAGED = {
     "ragged.csv": table() + "z,a,b\r\n",
     "zeros.csv": table() + "\0" * 20,
     "totals.csv": table() + "Total,12\r\n",
+    "totals, then blanks.csv": table() + "Total,12\r\n" + ",\r\n" * 5,
+    "two on a line.jsonl": LINES + '{"id": "y"}{"id": "z"}\n',
+    "empty key.jsonl": LINES + '{"id": " "}\n',
+    "long key.csv": table() + "z" * 201 + ",a\r\n",
 }
 
 

@@ -123,7 +123,7 @@ class LargeInputs:
         keying, spread = _Keying(file.format, key_field, input_field), _Spread()
         for number, piece in enumerate(file.pieces()):
             keys = piece.skim(key_field, input_field) if number else None
-            if keys is None:
+            if keys is None or not (isinstance(keys, int) or _are_sound(keys)):
                 first = first or piece.records()
                 keys = [each.key for each in keying.inputs(piece.records() if number else first)]
             wanted = spread.wanted_after(self._count)
@@ -248,6 +248,12 @@ def _key(value: object) -> str:
     key = str(value).strip()
     check_name("a key", key)
     return key
+
+
+def _are_sound(keys: list[str]) -> bool:
+    with suppress(ValueError):
+        return all(map(_key, keys))
+    return False
 
 
 def _field(record: Any, name: str) -> Any:

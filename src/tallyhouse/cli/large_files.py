@@ -152,7 +152,8 @@ class LargeFile:
             if not cells:
                 return stray_rows.check_no_totals(reading.rows[:1] + last[-1:])
             piece = _Rows(cells, line, reading, dialect, reading.rows[0].line if has_header else 0)
-            last = [Row(reader.line_num, row) for row in cells[-3:] if not is_blank(row)] or last
+            filled = (Row(reader.line_num - n, row) for n, row in enumerate(cells[::-1]) if not is_blank(row))
+            last = list(itertools.islice(filled, 1)) or last
             yield piece
 
 
@@ -164,13 +165,16 @@ class _Lines:
         return each_value(self._text, self._line)
 
     def some(self, lines: slice) -> list[Record]:
-        return each_value("\n".join(list(filter(str.strip, self._text.split("\n")))[lines]))
+        return each_value("\n".join(self._filled()[lines]))
+
+    def _filled(self) -> list[str]:
+        return [line for line in self._text.split("\n") if line.strip(" \t\r")]
 
     def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
         if len(self._text) > 2 * PIECE_CHARS and _most_encoded_bytes(self._text) > limits.INPUT_BYTES:
             return None
         try:
-            found = _decoder(key_field, input_field).decode_lines(self._text)
+            found = list(map(_decoder(key_field, input_field).decode, self._filled()))
         except (msgspec.DecodeError, RecursionError):
             return None
         return len(found) if key_field is None else list(map(str, map(attrgetter("key"), found)))
