@@ -375,6 +375,7 @@ class Mapper:
             replace=may_ask and options.replace and not item.seal,  # it may since have been replaced
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
             only_finds=item.is_withdrawn,
+            withdraws=self._is_out_of_time,
             needs_workers=not (self._is_out_of_time or self._left.is_set()),
             is_chosen=options.named.version == UNDECIDED,
             owner=options.owner,

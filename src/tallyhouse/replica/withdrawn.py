@@ -26,7 +26,7 @@ from tallyhouse.wire.mesh import round_key
 
 MOST_INPUTS = limits.QUEUED_INPUTS  # the largest window of a `map`
 STEP_INPUTS = 256
-SOON_INPUTS = 2000  # withdrawn ones at the head of a queue, whose turns come at once
+SOON_INPUTS = 2000  # withdrawn ones at the head of a queue, whose turns come at once if it has no period
 
 _NO_HASH = hashlib.sha256().digest()
 
@@ -50,7 +50,7 @@ async def seal_early(
 def _waiting(job: Job) -> list[int]:
     """The last withdrawn inputs, as many as one run can have queued, that have long to wait for a seal."""
     soon = next((at for at, asked in enumerate(job.queue) if not asked.is_withdrawn), len(job.queue))
-    first = job.opened + 1 + min(soon, SOON_INPUTS)
+    first = job.opened + 1 + (0 if job.spec.every else min(soon, SOON_INPUTS, job.room))
     numbers = [n for n, asked in enumerate(job.queue, job.opened + 1) if asked.is_withdrawn and n >= first]
     numbers += job.spool.last_withdrawn(MOST_INPUTS)
     return [number for number in numbers[-MOST_INPUTS:] if not job.has_settled(number)]

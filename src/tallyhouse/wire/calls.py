@@ -81,6 +81,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     resent: bool = False  # another copy may have arrived, or may yet
     owner: Owner = b""
     meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
+    withdraws: bool = False  # a new round's input, in the entry that queues it, as its run is out of time
     favours: Annotated[str, Meta(max_length=limits.NAME_CHARS)] = UNDECIDED  # see `run_version`
 
     @property

@@ -41,7 +41,7 @@ class Commands(deque[tuple[Command, Reply]]):
                 and command.call.job not in passed
                 and (job := jobs.get(command.call.job))
             ):
-                may_open = fleet.is_sure_choice(job, command.call.run_version)
+                may_open = not command.call.withdraws and fleet.is_sure_choice(job, command.call.run_version)
                 command.opening = admission.open_at_once(job, entry.clock) if may_open else None
                 opened[job.id] += 1
                 if opened[job.id] == OPENS_AT_ONCE:

@@ -127,7 +127,10 @@ class Jobs(dict[int, Job]):
         queued = Queued(call.input, call.key, label, call.request, input_hash, version, command.earlier)
         queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
         if is_spooled:
-            self.spools.add(self, job, queued)
+            self.spools.add(self, job, queued, call.withdraws)
+        elif call.withdraws:
+            job.queue.append(self._emptied(job, queued))
+            self.remember(job, call.request, input_hash, last + 1, clock)
         else:
             job.queue.append(queued)
             job.labels[label] = last + 1, input_hash
@@ -307,15 +310,18 @@ class Jobs(dict[int, Job]):
             if call.owner and queued.owners != (call.owner,):
                 job.queue[place] = disowned(queued, call.owner)
                 continue
-            withdrawn = job.queue[place] = queued.withdrawn
-            cost = self.held.cost_of_asked(withdrawn) - self.held.cost_of_asked(queued)
-            self._hold(job, -len(queued.input), cost)
+            withdrawn = job.queue[place] = self._emptied(job, queued)
             if not withdrawn.label:
                 self._free_label(job, queued, job.opened + 1 + place, freed)
                 if self.format > 3:
                     self.remember(job, queued.request, queued.input_hash, job.opened + 1 + place, clock)
         self._relabel(job, freed, rounds)
         spools.withdraw(job.spool, call)
+
+    def _emptied(self, job: Job, queued: Queued) -> Queued:
+        cost = self.held.cost_of_asked(withdrawn := queued.withdrawn) - self.held.cost_of_asked(queued)
+        self._hold(job, -len(queued.input), cost)
+        return withdrawn
 
     def _check_lookup(self, job: Job, call: Submit, latest: int, checked: int) -> None:
         """That what the leader found of the call's label still holds."""

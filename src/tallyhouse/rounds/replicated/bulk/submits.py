@@ -36,7 +36,7 @@ def one_by_one(batch: NewKeys) -> Iterator[CheckedSubmit]:
 def all_fit(jobs: Jobs, batch: NewKeys, labels: list[bytes]) -> bool:
     """Whether each would get a new round, and be queued in memory."""
     call, job = batch.like.call, jobs.get(batch.job)
-    if job is None or job.spec.every or job.spool.rows or call.after is not None:
+    if job is None or job.spec.every or job.spool.rows or call.after is not None or call.withdraws:
         return False
     try:
         most = replace(call, input=max(batch.inputs, key=len), request=max(batch.requests, key=len))

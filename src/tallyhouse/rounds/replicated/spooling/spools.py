@@ -31,7 +31,7 @@ class Spools:
         self.jobs: set[int] = set()  # that have one
         self._filling: dict[int, tuple[Block, int]] = {}  # by job, with its size. Each entry stores its own.
 
-    def add(self, jobs: "Jobs", job: Job, queued: Queued) -> None:
+    def add(self, jobs: "Jobs", job: Job, queued: Queued, withdraws: bool = False) -> None:
         number = job.submitted + 1
         if not job.spool:
             job.spool = Spool(number)
@@ -39,6 +39,8 @@ class Spools:
         block, size = self._filling.pop(job.id, (Block(number, []), 0))
         terms = Terms(queued.owners, queued.version)
         job.spool.append(queued.label, len(queued.input), len(block.inputs), terms)
+        if withdraws:
+            job.spool.amend(slice(-1, None), lambda _: None)
         block.inputs.append(queued)
         size += len(queued.input)
         if size < BLOCK_BYTES and len(block.inputs) < BLOCK_INPUTS:

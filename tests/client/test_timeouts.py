@@ -1,0 +1,19 @@
+"""`map(timeout=)` holds, through a real cluster."""
+
+import asyncio
+
+import pytest
+
+import tallyhouse as th
+from tallyhouse.client import ramp
+
+pytestmark = pytest.mark.slow
+
+
+def test_inputs_that_are_still_in_hand_call_no_judge(crew, monkeypatch):
+    monkeypatch.setattr(ramp.Ramp, "room", lambda self, now: 4 - self._rounds)
+    called = set()
+    crew.hire(lambda task, _: called.add(task.input) or asyncio.sleep(60, 1), 1, slots=64)
+    job = crew.job(th.Sum(), fanout=1, deadline=100)
+    seals = list(job.map({n: n for n in range(50)}, window=50, timeout=2))
+    assert len(seals) == 50 and all(seal.cancelled for seal in seals[4:]) and called <= set(range(4))
