@@ -17,3 +17,12 @@ def test_inputs_that_are_still_in_hand_call_no_judge(crew, monkeypatch):
     job = crew.job(th.Sum(), fanout=1, deadline=100)
     seals = list(job.map({n: n for n in range(50)}, window=50, timeout=2))
     assert len(seals) == 50 and all(seal.cancelled for seal in seals[4:]) and called <= set(range(4))
+
+
+def test_it_stops_the_rounds_of_a_driver_that_has_left(shared, crew):
+    crew.hire(lambda task, _: asyncio.sleep(task.input, 1), 1, slots=8)
+    job = crew.job(th.Sum(), fanout=1, deadline=200)
+    with th.connect(shared.profile()) as client:
+        next(client.job(job.name).map(iter([("quick", 0), ("slow", 150)]), timeout=4))
+    seal = job.seal(2, timeout=30)
+    assert seal.closed_by == "cancelled" or seal.cancelled

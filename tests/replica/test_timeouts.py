@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from tallyhouse.wire.calls import as_resent
+from tallyhouse.wire.calls import LAST_ROUND, as_resent
+from tests.replica.test_simulated_shard import REPLICA
 from tests.replica.test_spools import (
     assert_no_input_is_left,
     change,
@@ -37,3 +38,18 @@ def test_a_periodic_jobs_inputs_get_their_seals_at_once():
         send(story, [story.submit("a")])
         change(story, state="running")
         assert inputs_that_ran(story) == [None, None, "a"]
+
+
+def test_a_timeout_that_a_driver_left_behind_outlasts_its_leader():
+    with paused_story() as story:
+        send(story, [replace(story.submit("a"), owner=b"run")])
+        change(story, until=LAST_ROUND, owner=b"run", stop_in=20)
+        keys = [f"k{n}" for n in range(20)]
+        for key in keys:
+            send(story, [story.submit(key)])
+        assert not settled(story)
+        story.leader.kill(REPLICA)
+        story.world.clock.run(22)
+        change(story, state="running")
+        assert inputs_that_ran(story) == [None, *keys]
+        assert not story.leader.apps[1].service.machine.jobs[1].timeouts

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from tallyhouse.client.connection import Deadline
 from tallyhouse.client.window import log
 from tallyhouse.errors import Overloaded
+from tallyhouse.model.job import JobInfo
 from tallyhouse.wire.caller import Caller
-from tallyhouse.wire.calls import BATCH_BYTES, Refusal, Submit, SubmitMany, Taken
+from tallyhouse.wire.calls import BATCH_BYTES, LAST_ROUND, ChangeJob, Refusal, Submit, SubmitMany, Taken
 
 QUIET_S = 1.0  # a shorter wait is not worth a message
 SLOW_CALL_S = 2.0
@@ -97,6 +98,10 @@ class MapCalls:
 
     async def stop(self, owner: bytes) -> None:
         await self._caller.withdraw(owner, self.ask, running=True)
+
+    async def stop_later(self, owner: bytes, seconds: float) -> None:
+        stop_in = min(max(0.0, seconds), 1e9)
+        await self.ask(ChangeJob(job=self.job_id, until=LAST_ROUND, owner=owner, stop_in=stop_in), JobInfo)
 
     def note_wait(self, reason: str) -> None:
         """Tells the user why the map waits, through the `tallyhouse` logger. With no reason, it does not."""

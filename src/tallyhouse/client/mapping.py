@@ -82,7 +82,7 @@ class Mapper:
         self._awaited = Awaited[Item](calls.job_id, calls.name, calls.poll, self._judge, self._stop)
         self._needs = options.named.needs
         self._must_choose, self._is_replaying = True, False
-        self._batch_bytes = FIRST_BATCH_BYTES
+        self._batch_bytes, self._began = FIRST_BATCH_BYTES, monotonic()
         self._rounds_before: int | None = None  # how many the job had when the run began
         self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
         self._answered: deque[tuple[float, int]] = deque()  # recent times, each with a count
@@ -170,6 +170,11 @@ class Mapper:
 
     async def _hand_in(self) -> None:
         """It waits a little for room, but not for workers, since its caller has moved on."""
+        if self._options.timeout and not all(item.is_done for item in self.window.items):
+            with contextlib.suppress(TallyhouseError, TimeoutError):
+                async with asyncio.timeout(LEAVE_S):
+                    left_s = self._began + self._options.timeout - monotonic()
+                    await self._calls.stop_later(self._options.owner, left_s)
         if self._options.known_keys or not self.window.unanswered:
             return
         with contextlib.suppress(TallyhouseError, TimeoutError):

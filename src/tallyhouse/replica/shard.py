@@ -161,6 +161,7 @@ class ShardApp(App):
             tasks.create_task(self.archive.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
+            tasks.create_task(withdrawn.stop_at_timeouts(self.service, self._clock, self._change_fully))
             tasks.create_task(self._unshelver.run())
             tasks.create_task(self._unspooler.run())
             tasks.create_task(self._check_clock())

@@ -4,6 +4,8 @@ A withdrawn input's round usually seals when its turn comes. But `map` owes an a
 timeout, and another driver's backlog may be ahead of them for hours.
 """
 
+import asyncio
+import contextlib
 import hashlib
 import time
 from collections.abc import Awaitable, Callable
@@ -11,6 +13,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.question import question_of
 from tallyhouse.model.seal import SealRecord, digest_of
 from tallyhouse.replica.history import unspooling
@@ -22,13 +25,29 @@ from tallyhouse.rounds.replicated.entry import Command, SealWithdrawn
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Queued, Round
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.calls import LAST_ROUND, ChangeJob
 from tallyhouse.wire.mesh import round_key
 
 MOST_INPUTS = limits.QUEUED_INPUTS  # the largest window of a `map`
 STEP_INPUTS = 256
+LOOK_S = 0.25
 SOON_INPUTS = 2000  # withdrawn ones at the head of a queue, whose turns come at once if it has no period
 
 _NO_HASH = hashlib.sha256().digest()
+
+
+async def stop_at_timeouts(
+    shard: Shard, clock: Callable[[], float], change: Callable[[ChangeJob], Awaitable[object]]
+) -> None:
+    """Does for a run whose driver left early what that would have done."""
+    while True:
+        await asyncio.sleep(LOOK_S)
+        for job in [job for job in shard.machine.jobs.values() if job.timeouts] if shard.leader else ():
+            with contextlib.suppress(TallyhouseError):  # it is tried again, perhaps by another leader
+                for owner in [owner for at, owner in job.timeouts if at <= clock()]:
+                    await change(
+                        ChangeJob(job=job.id, cancel=True, until=LAST_ROUND, owner=owner, running=True)
+                    )
 
 
 async def seal_early(

@@ -196,6 +196,7 @@ class ChangeJob(JobCall, kw_only=True):
     until: int | None = None  # up to this round, so that a copy spares later inputs,
     owner: Owner = b""  # and only if this run alone has been given them
     running: bool = False  # and also stop such open rounds, which then settle with what they hold
+    stop_in: Annotated[float, Meta(ge=0, le=1e9)] | None = None  # seconds until the owner's are all stopped
     seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
     resent: bool = False  # as in Submit
     still_listed: bool = False  # a delete that the catalog does not know of, and so might undo with a create

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 
 ENTRY_STOPS = 4096  # open rounds that one cancel goes through in an entry
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
+MOST_TIMEOUTS = 1024  # of one job. Those of the earliest runs give way, as they are the likeliest to be done.
 
 
 class Stop(Struct, array_like=True):
@@ -63,7 +64,13 @@ def disowned(asked: Queued, owner: bytes) -> Queued:
     return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
-def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob) -> None:
+def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob, clock: float) -> None:
+    """Now, or else at the run's timeout, when the leader calls again: see replica/withdrawn.py."""
+    if call.stop_in is not None and call.owner and all(call.owner != owner for _, owner in job.timeouts):
+        job.timeouts = tuple(sorted([*job.timeouts[1 - MOST_TIMEOUTS :], (clock + call.stop_in, call.owner)]))
+    if not (call.cancel and call.running):
+        return
+    job.timeouts = tuple(each for each in job.timeouts if each[1] != call.owner)
     keys = None if isinstance(call.cancel, bool) else call.cancel
     until = job.opened if call.until is None else min(call.until, job.opened)
     stop = Stop(job.id, until, Code.LATE_REFUSED.value, keys, call.owner)

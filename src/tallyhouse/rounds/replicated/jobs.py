@@ -269,8 +269,7 @@ class Jobs(dict[int, Job]):
         job.spec = spec
         if call.cancel:
             self._withdraw(job, call, clock, rounds)
-        if call.cancel and call.running:
-            stop_chosen(self, job, call)
+        stop_chosen(self, job, call, clock)
         if call.state == "deleted" and self.format > 4:
             stop_all(self, job)
         if call.state == "closed" and job.state == "paused" and job.to_reopen:

@@ -128,6 +128,7 @@ class Job(Struct, array_like=True):
     accounts: dict[int, Account] = {}  # by worker, the oldest first
     has_kept_inputs: bool = False  # in any round
     spool: Spool = field(default_factory=Spool)  # the inputs behind `queue`, which are on disk
+    timeouts: tuple[tuple[float, bytes], ...] = ()  # of runs whose drivers left early, the soonest first
 
     @property
     def submitted(self) -> int:
