@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallyhouse import values
-from tallyhouse.rounds.replicated import unchosen
+from tallyhouse.rounds.replicated.bulk import unchosen
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.wire.calls import Submit
 from tests.replica.test_spools import paused_story, send

@@ -29,8 +29,8 @@ from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds import abridging
-from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails, unchosen
-from tallyhouse.rounds.replicated.bulk import openings, submits
+from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
+from tallyhouse.rounds.replicated.bulk import openings, submits, unchosen
 from tallyhouse.rounds.replicated.entry import (
     Answered,
     CheckedSubmit,

@@ -16,7 +16,7 @@ from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.starting.setbacks import Setbacks
 from tallyhouse.rounds.leading.starting.throttles import Throttles
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated import unchosen
+from tallyhouse.rounds.replicated.bulk import unchosen
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, is_unchosen
