@@ -37,7 +37,6 @@ from tallyhouse.rounds.replicated.machine import Answer
 from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.text import counted
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import (
     FIRST_KEYS,
@@ -256,9 +255,19 @@ class Intake:
         commands = [step for step in steps if isinstance(step, CheckedSubmit | Reuse)]
         last = [Answered(job_id, stamping), None] if stamping else [None]
         answers = iter(await self._commit([*commands, *last]))
-        return [
-            _outcome(next(answers)) if isinstance(step, CheckedSubmit | Reuse) else step for step in steps
-        ]
+        outcomes = [_outcome(next(answers)) if isinstance(s, CheckedSubmit | Reuse) else s for s in steps]
+        return await self._unless_taken(job_id, calls, outcomes)
+
+    async def _unless_taken(self, job_id: int, calls: list[Submit], outcomes: list[Outcome]) -> list[Outcome]:
+        """An earlier copy of a refused call may have been on its way to the log, ahead of its stamp."""
+        refused = {at: c for at, c in enumerate(calls) if c.resent and not isinstance(outcomes[at], int)}
+        if refused and (job := self._shard.machine.jobs.get(job_id)):
+            labels = [each for c in refused.values() for each in (label_of(c), request_label(c.request))]
+            found = await keys.latest(self._shard.machine, self._archive, job, labels)
+            for at, call in refused.items():
+                if own := _own_round(call, found):
+                    outcomes[at] = _repeated(_with_known_hash(call, own), own)
+        return outcomes
 
     def _as_one(
         self, job: Job, like: CheckedSubmit, calls: list[Submit], labels: list[bytes], refusals: _Refusals
@@ -276,8 +285,7 @@ class Intake:
         last = found.get(label_of(call))
         call = _with_known_hash(call, last) if call.raw_hash else call
         command = CheckedSubmit(call, checked)
-        own = last if last and call.request == last.request else found.get(request_label(call.request))
-        if own:
+        if own := _own_round(call, found):
             return _repeated(call, own)
         if call.replace and self._turns.bars(call):
             return Stale("another call has a turn with the key")
@@ -406,22 +414,7 @@ class Intake:
             await asyncio.sleep(RECOUNT_S)
 
     def _lack_of_workers(self, job: Job, call: Insisting) -> str:
-        spec, live = job.spec, self._leader().fleet.live_by_version(job.spec)
-        is_bound = spec.version is None and call.version != UNDECIDED
-        count = live.pop(call.version, 0) if is_bound else max(live.values(), default=0)
-        if count >= spec.floor_count:
-            return ""
-        wanted = replace(spec, version=call.version) if is_bound else spec
-        lack = (
-            f"its floor needs {counted(spec.floor_count, 'live worker')} with {wanted.worker_needs}, "
-            f"and there {'is' if count == 1 else 'are'} {count:,}"
-        )
-        others = [f"{n:,} with {describe_version(version)}" for version, n in live.items() if n and is_bound]
-        if not others:
-            return lack
-        return (
-            f"{lack}. Live: {', '.join(others)}. A call keeps to one version, so start again to use another"
-        )
+        return questions.lack_of_workers(job.spec, call, self._leader().fleet.live_by_version(job.spec))
 
 
 def _graders(job: Job, rounds: list[Asked]) -> list[str | None]:
@@ -477,6 +470,12 @@ def _are_alike(first: Submit, call: Submit) -> bool:
 def _must_stamp(call: Submit, step: Step) -> bool:
     """Whatever its outcome. A `replace` that finds its input in place still outdoes any earlier one."""
     return (call.resent and not isinstance(step, Unavailable)) or (call.replace and isinstance(step, int))
+
+
+def _own_round(call: Submit, found: dict[bytes, Asked]) -> Asked | None:
+    """The one that a copy of this very call started."""
+    last = found.get(label_of(call))
+    return last if last and call.request == last.request else found.get(request_label(call.request))
 
 
 def _repeated(call: Submit, last: Asked) -> Outcome:

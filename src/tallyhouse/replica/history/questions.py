@@ -10,12 +10,15 @@ and the key's seal is that input's. Every list of rounds here is in the order of
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallyhouse import limits
 from tallyhouse.errors import Conflict
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, describe_version
 from tallyhouse.rounds.replicated.jobs import another_input
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
+from tallyhouse.text import counted
 from tallyhouse.wire.calls import Insisting, Submit
 
 
@@ -65,6 +68,23 @@ def check_judges(job: Job, call: Insisting) -> None:
         )
     if call.needs is not None and set(call.needs) != set(spec.needs):
         raise Conflict(f"job {job.name!r} needs {list(spec.needs)}, and this call is for {list(call.needs)}")
+
+
+def lack_of_workers(spec: JobSpec, call: Insisting, live: dict[str | None, int]) -> str:
+    """How the live workers of the call's judges fall short of the floor, or "". `live` is by version."""
+    is_bound = spec.version is None and call.version != UNDECIDED
+    count = live.pop(call.version, 0) if is_bound else max(live.values(), default=0)
+    if count >= spec.floor_count:
+        return ""
+    wanted = replace(spec, version=call.version) if is_bound else spec
+    lack = (
+        f"its floor needs {counted(spec.floor_count, 'live worker')} with {wanted.worker_needs}, "
+        f"and there {'is' if count == 1 else 'are'} {count:,}"
+    )
+    others = [f"{n:,} with {describe_version(version)}" for version, n in live.items() if n and is_bound]
+    if not others:
+        return lack
+    return f"{lack}. Live: {', '.join(others)}. A call keeps to one version, so start again to use another"
 
 
 def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> Asked | None:
