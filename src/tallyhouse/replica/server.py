@@ -68,7 +68,6 @@ class Server(Handler):
         )
         self.mesh.stalls = self.host.stalls
         self.host.set_slowness(self.mesh.view.slowness)
-        self._spread_revocations()
 
     def set_view(self, view: View) -> None:
         self.mesh.learn(view)
@@ -152,13 +151,13 @@ class Server(Handler):
 
     async def probe(self) -> None:
         while True:
+            self._spread_revocations()  # those of the saved view, at the start or once its trial has ended
             before = monotonic()
             await next_beat(PROBE_S)
             now = monotonic()
             if self.app.service.needs_purge:
                 self.app.service.needs_purge = False
                 self.host.purge(now)
-            self._spread_revocations()  # the view's trial may have ended
             for link in list(self.links):
                 if now - link.sent > PROBE_S / 2:
                     link.beat()
