@@ -40,17 +40,28 @@ def encode_state(state: object) -> bytes:
 
 
 def checked_amounts(what: str, amounts: object) -> Amounts:
+    if isinstance(amounts, Mapping):
+        limits.check_size(what, len(amounts), limits.NOTE_NAMES, "names")
+    sound, fault = sound_amounts(what, amounts)
+    if fault:
+        raise Invalid(fault)
+    return sound
+
+
+def sound_amounts(what: str, amounts: object) -> tuple[Amounts, str]:
+    """Those that can be counted, and what is wrong with the first that cannot."""
     if not isinstance(amounts, Mapping):
-        raise Invalid(f'{what} must be named amounts, such as {{"tokens": 1000}}, not {amounts!r:.80}')
-    limits.check_size(what, len(amounts), limits.NOTE_NAMES, "names")
-    checked: Amounts = {}
+        return {}, f'{what} must be named amounts, such as {{"tokens": 1000}}, not {amounts!r:.80}'
+    sound: Amounts = {}
+    faults = []
     for name, amount in amounts.items():
         if not isinstance(name, str) or not 0 < len(name) <= limits.AMOUNT_CHARS or not name.isprintable():
-            raise Invalid(f"a name in {what} must be 1 to {limits.AMOUNT_CHARS} characters, not {name!r:.80}")
-        if isinstance(amount, bool) or not isinstance(amount, Real) or amount < 0 or not amount < 1e100:
-            raise Invalid(f"{name!r} in {what} must be a number from 0 to 1e100, not {amount!r:.80}")
-        checked[name] = _stored(int(amount) if isinstance(amount, Integral) else float(amount))
-    return checked
+            faults.append(f"a name in {what} must be 1 to {limits.AMOUNT_CHARS} characters, not {name!r:.80}")
+        elif isinstance(amount, bool) or not isinstance(amount, Real) or amount < 0 or not amount < 1e100:
+            faults.append(f"{name!r} in {what} must be a number from 0 to 1e100, not {amount!r:.80}")
+        else:
+            sound[name] = _stored(int(amount) if isinstance(amount, Integral) else float(amount))
+    return sound, faults[0] if faults else ""
 
 
 def added(totals: Amounts, more: Amounts) -> Amounts:

@@ -197,20 +197,22 @@ class Child:
                 return
 
     async def _hear(self, message: bytes) -> Result | Note | None:
-        heard = await self._convert(self._conversation.hear, message, len(message))
-        while self._conversation.notes:
-            note = self._conversation.notes.pop(0)
-            if self._work and self._work[0].ticket == note.ticket and note.state is not None:
-                self._work[0].state = note.state
-            self._host.send(note)
-        return heard
+        try:
+            return await self._convert(self._conversation.hear, message, len(message))
+        finally:
+            while self._conversation.notes:
+                note = self._conversation.notes.pop(0)
+                if self._work and self._work[0].ticket == note.ticket and note.state is not None:
+                    self._work[0].state = note.state
+                self._host.send(note)
 
     async def _hear_last_notes(self) -> None:
         """What it had saved or spent before it was killed still counts."""
         self._pipes.read_rest()
         with suppress(ValueError):
             while message := self._conversation.take(self._pipes.output):
-                await self._hear(message)
+                with suppress(ValueError):
+                    await self._hear(message)
 
     def _take_note(self, note: Note) -> None:
         """`_work` has the task that it is about, if any."""
@@ -326,6 +328,12 @@ class Children:
         self.draining = True
         self.launcher.drain()
 
+    def dismiss(self, wait_s: float) -> None:
+        """An idle child's input ends, so that it can save what it has."""
+        self.last_words_s = self.program.allow(wait_s)
+        for child in self._lives.values():
+            child.leave()
+
     def stop(self, task: Task) -> None:
         for child in self._lives.values():
             child.stop(task)
@@ -351,10 +359,7 @@ class Children:
         self._on_broken(why)
 
     async def _end_all(self, wait_s: float) -> None:
-        """An idle child's input ends, so that it can save what it has."""
-        self.last_words_s = self.program.allow(wait_s)
-        for child in self._lives.values():
-            child.leave()
+        self.dismiss(wait_s)
         if self._lives and not self._is_broken:
             await asyncio.wait(self._lives, timeout=wait_s)
         for life in self._lives:

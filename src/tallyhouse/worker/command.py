@@ -19,7 +19,7 @@ from itertools import count
 
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
-from tallyhouse.model.notes import checked_amounts, encode_state
+from tallyhouse.model.notes import encode_state, sound_amounts
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
 from tallyhouse.worker.launcher import Ends, Main
@@ -126,15 +126,17 @@ class Lines:
             return None
         reply = _parse(line)
         task_id = reply.get("task_id")
-        if reply.keys() & {"save", "spend"} and _result_of(reply) is None:
-            self._note(reply, task_id, line)
-            return None
+        result = _result_of(reply)
+        if reply.keys() & {"save", "spend"}:
+            self._note(reply, result, line)
+            if result is None:
+                return None
         if not self.goes_on:
             raise _unexpected(line, "nothing after its reply")
         if isinstance(task_id, int) and 0 < task_id <= self._answered_id:
             self._warn("answered a task twice; such lines are dropped")
             return None
-        if (result := _result_of(reply)) is None:
+        if result is None:
             raise _unexpected(line, _FORMS)
         if task_id is None and not self._answered_id:
             self._warn('is started afresh for each task; to keep it running, copy "task_id" into its replies')
@@ -142,22 +144,27 @@ class Lines:
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
         self._answered_id = self._task_id
-        spend = reply.get("spend") if isinstance(reply.get("spend"), dict) else None
-        save = reply.get("save") if result[0] in (RETRY, ERROR) else None  # or else no attempt follows
-        if spend is not None or save is not None:
-            self._note({"spend": spend, "save": save}, task_id, line)
         return result
 
-    def _note(self, said: dict[str, object], task_id: object, line: bytes) -> None:
-        number = self._task_id if task_id is None else task_id
+    def _note(self, said: dict[str, object], result: Result | None, line: bytes) -> None:
+        """Each sound part is kept, whatever is wrong with the others."""
+        spend, save = said.get("spend"), said.get("save")
+        number = self._task_id if said.get("task_id") is None else said["task_id"]
+        if result:
+            if number != self._task_id or number == self._answered_id:
+                return
+            spend = spend if isinstance(spend, dict) else None
+            save = save if result[0] in (RETRY, ERROR) else None  # or else no attempt follows
         if not isinstance(number, int) or number not in self._tickets:
             raise _unexpected(line, f'"task_id": {self._task_id}')
-        note = TaskNote(self._tickets[number])
-        if said.get("spend") is not None:
-            note.amounts = checked_amounts('its "spend"', said["spend"])
-        if said.get("save") is not None:
-            note.state = encode_state(values.from_json(said["save"]))
-        self.notes.append(note)
+        if isinstance(spend, dict):
+            spend = {name: amount for name, amount in spend.items() if amount is not None}
+        amounts, fault = sound_amounts('its "spend"', {} if spend is None else spend)
+        self.notes.append(note := TaskNote(self._tickets[number], amounts=amounts))
+        if save is not None:
+            note.state = encode_state(values.from_json(save))
+        if fault:
+            raise Invalid(fault)
 
 
 def _result_of(reply: dict[str, object]) -> Result | None:

@@ -98,7 +98,7 @@ class WorkerCore:
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
         self._received = 0  # see wire.RECEIVED
         self._controls: list[bytes] = []  # HELD and RELEASED rows
-        self._retrying: list[tuple[bytes, bytes]] = []  # RETRYING rows and their blobs
+        self._retrying: list[tuple[bytes, bytes, int]] = []  # tickets, errors, and saves to wait for
         self._fresh: list[Task] = []
         self._late: deque[Task] = deque()
 
@@ -175,8 +175,11 @@ class WorkerCore:
         busy = self.running + self._done - self._told
         return self.draining or busy >= self._crowded or len(self.tasks) < FEW_TASKS
 
-    def flush(self, now: float) -> bytes:
-        """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome."""
+    def flush(self, now: float, is_last: bool = False) -> bytes:
+        """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome.
+
+        A row that may send its seat to another worker waits for that seat's save, except in the last flush.
+        """
         parting = b""
         if now > self.wake_at + STALL_S:
             self._give_up_at = max(self._give_up_at, now + STALL_S)
@@ -195,13 +198,14 @@ class WorkerCore:
         self._told = self._done
         done = self._done & 0xFFFF
         data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
+        notes = self.notes if self.notes and self.welcome.notes else None
+        if notes:
+            data += notes.take_frames(done, now, is_last)
+        awaited = None if is_last else notes
         if self._retrying:
-            data += results.retrying_frames(self._retrying, done)
-            self._retrying = []
-        if self.notes and self.welcome.notes:
-            data += self.notes.take_frames(done, now)
+            data += self._retrying_frames(done, awaited)
         if self._fresh or self._late or self._controls:
-            numbers, values = self._result_frames(done)
+            numbers, values = self._result_frames(done, awaited)
             data = numbers + data + values  # a task that is declined must not first pass for one that is held
         wake_at = now + (LATE_GAP_S if self._late else timers.BEAT_S)
         self.wake_at = wake_at if wake_at < self._give_up_at else self._give_up_at
@@ -236,7 +240,7 @@ class WorkerCore:
         if note.state is not None:
             notes.save(note.ticket, note.state, now)
         if note.amounts:
-            notes.spend(note.ticket, note.amounts, now)
+            notes.spend(note.ticket, note.amounts)
         if note.amounts or self.draining:
             self._hurry(now)
 
@@ -246,7 +250,9 @@ class WorkerCore:
         self.running -= 1
         self._done += 1
         if self.welcome and self.welcome.retrying:
-            self._retrying.append((pack_row(task.ticket, wire.RETRYING, NO_WORD), error))
+            self._retrying.append(
+                (task.ticket, error, self.notes.last_save(task.ticket) if self.notes else 0)
+            )
         self._hurry(now)
 
     def wake(self, task: Task) -> None:
@@ -345,7 +351,7 @@ class WorkerCore:
                 self._hurry(now)
         elif kind == wire.NOTED and self.notes is not None:
             self.notes.confirm(decode(_noted, payload), now)
-            if self.notes.is_held_back:
+            if self.notes.is_held_back or self._retrying or any(map(results.is_error, self._fresh)):
                 self._hurry(now)
         elif kind == wire.MOVE:
             raise Moved(decode(_names, payload))
@@ -381,9 +387,23 @@ class WorkerCore:
         if self.welcome is not None and now < self.wake_at:
             self.wake_at = now
 
-    def _result_frames(self, done: int) -> tuple[bytes, bytes]:
+    def _retrying_frames(self, done: int, notes: Notebook | None) -> bytes:
+        retrying, self._retrying, going = self._retrying, [], []
+        for ticket, error, save in retrying:
+            if notes and notes.has_save(ticket, up_to=save):
+                self._retrying.append((ticket, error, save))
+            else:
+                going.append((pack_row(ticket, wire.RETRYING, NO_WORD), error))
+        return results.retrying_frames(going, done)
+
+    def _result_frames(self, done: int, notes: Notebook | None) -> tuple[bytes, bytes]:
         """Fresh results, then one load of late ones, so that a backlog never stands in the way."""
         going, self._fresh = self._fresh, []
+        if notes and (
+            held := {task for task in going if results.is_error(task) and notes.has_save(task.ticket)}
+        ):
+            self._fresh = [task for task in going if task in held]
+            going = [task for task in going if task not in held]
         rows, self._controls = self._controls, []
         room = LATE_LOAD_BYTES
         while self._late and room > 0:

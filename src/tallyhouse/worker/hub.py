@@ -16,6 +16,7 @@ from typing import Any, ClassVar, Protocol, TypeVar
 
 import uvloop
 
+from tallyhouse.blocking import running_loop
 from tallyhouse.worker import orphans, turns
 from tallyhouse.worker.errands import Errands
 from tallyhouse.worker.process import log
@@ -46,6 +47,13 @@ class Mailbox:
                 self.loop.call_soon_threadsafe(self._deliver)
             except RuntimeError:  # the loop has closed: a handler outlived its worker
                 self._calls.clear()
+
+    def call(self, function: Callable[..., object], *args: object) -> None:
+        """At once if this is the loop's own thread, so that what the caller does next cannot overtake it."""
+        if running_loop() is self.loop:
+            function(*args)
+        else:
+            self.post(function, *args)
 
     def wait(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Run it on the loop, and block until it is done."""

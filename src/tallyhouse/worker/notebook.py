@@ -4,26 +4,34 @@ A note may arrive any number of times, and by any connection:
 
 - A save has a rising serial, and only a seat's latest is kept. It leaves with the worker's next frame, so a
   task may save as often as it likes.
-- Spend is sent as the totals of an **account**, one for each job, of which the shard adds what is new. Once
-  the totals are confirmed, the next spend opens another account.
+- Spend is sent as the totals of an account: see accounts.py.
+
+Results travel behind saves, so only a **window** of those is on its way: what the cluster has lately been
+confirming in a moment. A save with no answer may still be on a slow link, where a copy would only add to the
+queue. So it is sent again once a **probe** that followed it has been answered, which a gateway does at once.
 """
 
 import itertools
-from dataclasses import dataclass, field
+from collections import deque
+from dataclasses import dataclass
 from math import inf
 
 import msgspec
 
 from tallyhouse import limits
-from tallyhouse.model.notes import Amounts, added
+from tallyhouse.model.notes import Amounts
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
+from tallyhouse.worker.accounts import RESEND_S, Accounts
 from tallyhouse.worker.results import NO_WORD, pack_row
 
-RESEND_S = 3.0  # a gateway keeps a note through a failover, and drops one only if it has no room
-WINDOW_BYTES = 256 << 10  # of saves on their way, so that results never wait long behind them
+WINDOW_BYTES = 256 << 10, 4 * limits.MIB  # the least and the most
+WINDOW_S = 0.3
 PAGE_BYTES = 128  # that a save counts as, besides its state
-FRAME_ACCOUNTS = 256
+PROBE_S = 0.5  # with no answer to a save, and between probes
+KEPT_PROBES = 256
+FRAME_NOTES = 256
+NO_TICKET = bytes(wire.TICKET_BYTES)  # of a probe
 
 _pack = msgspec.msgpack.Encoder().encode
 
@@ -32,9 +40,7 @@ _pack = msgspec.msgpack.Encoder().encode
 class _Page:
     ticket: bytes
     note: wire.Note
-    heard_at: float  # of an account: when it was opened, or the shard last confirmed any of it
-    sent_at: float = -inf
-    sent: set[int] = field(default_factory=set)  # the serials under which it has gone since
+    at: float  # since when its seat has had a save to send, and then when it was sent
 
     @property
     def size(self) -> int:
@@ -44,77 +50,104 @@ class _Page:
 class Notebook:
     def __init__(self) -> None:
         self.refusals: list[str] = []  # the owner takes them
-        self.is_held_back = False  # some save waits for room in the window
+        self.is_held_back = False  # some note waits for an answer to others
         self._serials = itertools.count(1)
-        self._unsent: dict[bytes, _Page] = {}  # saves, by ticket
-        self._sent: dict[bytes, _Page] = {}  # likewise, the latest that each has on its way
-        self._accounts: dict[bytes, _Page] = {}  # by job
+        self._accounts = Accounts(self._serials, self.refusals.append)
+        self._owed: dict[bytes, range] = {}  # by ticket, the span of its saves' serials that has no answer
+        self._unsent: dict[bytes, _Page] = {}  # by ticket
+        self._sent: dict[int, _Page] = {}  # by serial, the earliest first
+        self._confirmed: deque[tuple[float, int]] = deque()  # when, and how many bytes
+        self._probes: deque[tuple[int, float]] = deque(maxlen=KEPT_PROBES)  # serials, and when they left
 
     def __bool__(self) -> bool:
-        return bool(self._unsent or self._sent or self._accounts)
+        return bool(self._owed or self._accounts)
 
-    def has_save(self, ticket: bytes) -> bool:
-        return ticket in self._unsent or ticket in self._sent
+    def last_save(self, ticket: bytes) -> int:
+        """Its serial, or 0 if it has been answered."""
+        return self._owed[ticket][-1] if ticket in self._owed else 0
+
+    def has_save(self, ticket: bytes, up_to: float = inf) -> bool:
+        """That has no answer, and neither has a later one."""
+        return ticket in self._owed and self._owed[ticket].start <= up_to
+
+    def behind_s(self, now: float) -> float:
+        """For how long a save has been waiting for room in the window."""
+        return now - next(iter(self._unsent.values())).at if self._unsent and self.is_held_back else 0.0
 
     def save(self, ticket: bytes, state: bytes, now: float) -> None:
-        self._unsent[ticket] = _Page(ticket, wire.Note(next(self._serials), save=state), now)
+        serial = next(self._serials)
+        self._owed[ticket] = range(self._owed[ticket].start if ticket in self._owed else serial, serial + 1)
+        since = self._unsent[ticket].at if ticket in self._unsent else now
+        self._unsent[ticket] = _Page(ticket, wire.Note(serial, save=state), since)
 
-    def spend(self, ticket: bytes, amounts: Amounts, now: float) -> None:
-        self._close_old_accounts(now)
-        serial, page = next(self._serials), self._accounts.get(ticket[:4])
-        account, totals = (page.note.account, added(page.note.spent, amounts)) if page else (serial, amounts)
-        if len(totals) > limits.NOTE_NAMES:
-            self.refusals.append(f"a job's spend may have {limits.NOTE_NAMES} names")
-            return
-        note = wire.Note(serial, account=account, spent=totals)
-        page = self._accounts.setdefault(ticket[:4], _Page(ticket, note, now))
-        page.note, page.sent_at = note, -inf
+    def spend(self, ticket: bytes, amounts: Amounts) -> None:
+        self._accounts.spend(ticket, amounts)
 
     def resend(self) -> None:
         """For a new connection, or a relay's new link."""
-        self._unsent, self._sent = self._sent | self._unsent, {}
-        for page in self._accounts.values():
-            page.sent_at = -inf
+        self._take_back(list(self._sent.values()))
+        self._confirmed.clear()
+        self._accounts.resend()
 
     def confirm(self, answers: list[tuple[int, str]], now: float) -> None:
-        serials = dict(answers)
-        self.refusals += filter(None, serials.values())
-        self._sent = {ticket: page for ticket, page in self._sent.items() if page.note.serial not in serials}
-        for job, page in list(self._accounts.items()):
-            if page.note.serial in serials:
-                del self._accounts[job]
-            elif page.sent.intersection(serials):
-                page.heard_at, page.sent = now, set()
+        refusals = dict(answers)
+        probed_at = max((at for serial, at in self._probes if serial in refusals), default=-inf)
+        for serial, _ in self._probes:
+            refusals.pop(serial, None)
+        self.refusals += filter(None, refusals.values())
+        self._accounts.confirm(refusals.keys(), now)
+        pages = [self._sent.pop(serial) for serial in sorted(refusals) if serial in self._sent]
+        latest = {page.ticket: page.note.serial for page in pages}
+        for ticket, serial in latest.items():
+            if rest := range(serial + 1, self._owed.pop(ticket).stop):
+                self._owed[ticket] = rest
+        self._sent = {n: page for n, page in self._sent.items() if n > latest.get(page.ticket, 0)}
+        if pages:
+            self._confirmed.append((now, sum(page.size for page in pages)))
+        arrived = itertools.takewhile(lambda page: page.at <= probed_at, self._sent.values())
+        self._take_back([page for page in arrived if page.at < now - RESEND_S or not self._is_latest(page)])
 
-    def take_frames(self, done: int, now: float) -> bytes:
-        self._close_old_accounts(now)
-        if any(page.sent_at < now - RESEND_S for page in self._sent.values()):
-            self.resend()
-        going = [page for page in self._accounts.values() if page.sent_at < now - RESEND_S]
-        room, saves = WINDOW_BYTES - sum(page.size for page in self._sent.values()), []
-        for page in self._unsent.values():
-            if room <= 0:
-                break
-            saves.append(page)
+    def take_frames(self, done: int, now: float, is_last: bool = False) -> bytes:
+        """The last frames have all that is left, since a gateway keeps a note after its worker has gone."""
+        notes = self._accounts.take(now, is_last)
+        room = inf if is_last else self._window(now) - sum(page.size for page in self._sent.values())
+        while self._unsent and room > 0:
+            page = self._unsent.pop(next(iter(self._unsent)))
+            page.at, self._sent[page.note.serial] = now, page
+            notes.append((page.ticket, page.note))
             room -= page.size
-        for page in saves:
-            self._sent[page.ticket] = self._unsent.pop(page.ticket)
-        self.is_held_back = bool(self._unsent)
-        for page in going + saves:
-            page.sent_at = now
-            page.sent.add(page.note.serial)
-        loads = [going[at : at + FRAME_ACCOUNTS] for at in range(0, len(going), FRAME_ACCOUNTS)]
-        return b"".join(_frame(pages, done) for pages in (*loads, saves) if pages)
+        self.is_held_back = bool(self._unsent) or self._accounts.has_unsent
+        asked_at = self._probes[-1][1] if self._probes else -inf
+        if self._sent and max(asked_at, next(iter(self._sent.values())).at) < now - PROBE_S:
+            self._probes.append((serial := next(self._serials), now))
+            notes.append((NO_TICKET, wire.Note(serial)))
+        return _frames(notes, done)
 
-    def _close_old_accounts(self, now: float) -> None:
-        """The shard may have forgotten what it had counted of them."""
-        for job in [job for job, page in self._accounts.items() if page.heard_at < now - wire.ACCOUNT_S]:
-            del self._accounts[job]
-            self.refusals.append(
-                "the cluster was out of reach for so long that some spend may not be counted"
-            )
+    def _window(self, now: float) -> int:
+        while self._confirmed and self._confirmed[0][0] < now - WINDOW_S:
+            self._confirmed.popleft()
+        least, most = WINDOW_BYTES
+        return min(most, max(least, sum(size for _, size in self._confirmed)))
+
+    def _is_latest(self, page: _Page) -> bool:
+        return self.last_save(page.ticket) == page.note.serial
+
+    def _take_back(self, pages: list[_Page]) -> None:
+        """They are no longer on their way."""
+        for page in pages:
+            del self._sent[page.note.serial]
+        if again := {page.ticket: page for page in pages if self._is_latest(page)}:
+            self._unsent = again | self._unsent
 
 
-def _frame(pages: list[_Page], done: int) -> bytes:
-    rows = b"".join(pack_row(page.ticket, wire.NOTE, NO_WORD) for page in pages)
-    return frame(wire.VALUES, _pack([rows, [_pack(page.note) for page in pages]]), done)
+def _frames(notes: list[tuple[bytes, wire.Note]], done: int) -> bytes:
+    """Each is short, since a gateway reads no note until its frame is whole."""
+    frames, rows, blobs, size = [], [], [], 0
+    for count, (ticket, note) in enumerate(notes, 1):
+        rows.append(pack_row(ticket, wire.NOTE, NO_WORD))
+        blobs.append(_pack(note))
+        size += len(blobs[-1])
+        if size > limits.STATE_BYTES // 2 or len(rows) == FRAME_NOTES or count == len(notes):
+            frames.append(frame(wire.VALUES, _pack([b"".join(rows), blobs]), done))
+            rows, blobs, size = [], [], 0
+    return b"".join(frames)

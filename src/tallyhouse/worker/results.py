@@ -140,6 +140,10 @@ def retrying_frames(notes: list[tuple[bytes, bytes]], done: int) -> bytes:
     return b"".join(frame(wire.VALUES, _pack([row, [error]]), done) for row, error in notes)
 
 
+def is_error(task: Task) -> bool:
+    return task.row[wire.TICKET_BYTES] == wire.ERROR
+
+
 def size_bytes(task: Task) -> int:
     return ROW_BYTES if task.blob is None else ROW_BYTES + _BLOB_HEADER_BYTES + len(task.blob)
 

@@ -32,6 +32,9 @@ class Runner(Protocol):
     def drain(self) -> None:
         """The worker has been told to stop."""
 
+    def dismiss(self, wait_s: float) -> None:
+        """It will be given no more tasks, and closed in that long."""
+
     async def close(self, wait_s: float) -> None:
         """Called on the program's loop."""
 
@@ -56,6 +59,9 @@ class Coroutines:
 
     def drain(self) -> None:
         """Its tasks see that for themselves."""
+
+    def dismiss(self, wait_s: float) -> None:
+        """It has nothing to wind up."""
 
     async def close(self, wait_s: float) -> None:
         """Nothing is held but tasks, and the session has stopped those."""
@@ -119,6 +125,9 @@ class Threads:
 
     def drain(self) -> None:
         """Its tasks see that for themselves."""
+
+    def dismiss(self, wait_s: float) -> None:
+        """It has nothing to wind up."""
 
     async def close(self, wait_s: float) -> None:
         self._queue.put(None)

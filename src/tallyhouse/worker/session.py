@@ -25,15 +25,14 @@ from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
+from tallyhouse.worker.drain import Drain
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.process import private
 from tallyhouse.worker.race import race
 from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.task import LocalHost, Task, TaskNote
 
-DRAIN_POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
-LAST_NOTES_S = 0.4  # for what tasks have saved and spent to be confirmed, once their time is up
-NOTES_POLL_S = 0.02  # also the time that a cancelled handler has to save
+BEHIND_S = 1.0  # for which saves may wait for their turns without a warning
 CLOSE_S = 0.2
 COMPLAINT_GAP_S = 10.0
 PROBE_POLL_S = 1.0
@@ -82,19 +81,18 @@ class Session:
         self._connection = Connection(self._receive)
         self._timer: asyncio.Handle | None = None
         self._timer_at = inf
-        self._leave_at = inf
         self._checked_at = -inf
         self._leaving = asyncio.Event()
         self._left = False
-        self._parting: list[Task] = []  # stopped by the drain; their seats are given up once they have saved
+        self._drain = Drain(hub, self._core, self._slots, runners, self._ended, self._follow)
         self._complained_at: dict[object, float] = {}
 
     async def run(self) -> None:
         """Serve until the drain is over. Raises if the cluster refuses this worker for good."""
         self._hub.members.add(self)
-        self._host.listen(partial(self._hub.io.post, self._take_note))
+        self._host.listen(partial(self._hub.io.call, self._take_note))
         connecting = self._loop.create_task(self._stay_connected())
-        connecting.add_done_callback(lambda _: self.drain(0))
+        connecting.add_done_callback(lambda _: self.drain(0, 0))
         returning = self._loop.create_task(self._return_to_relay())
         try:
             await self._leaving.wait()
@@ -107,9 +105,10 @@ class Session:
             self._hub.members.discard(self)
             self._host.listener = None
 
-    def drain(self, grace_s: float) -> None:
+    def drain(self, work_s: float, most_s: float) -> None:
+        """Tasks may run on for `work_s`, and clean up until `most_s` from now."""
         now = monotonic()
-        self._leave_at = min(self._leave_at, now + grace_s)
+        self._drain.limit(now + work_s, now + most_s)
         self._leaving.set()
         self._host.draining = True
         for runner in self._runners.values():
@@ -126,62 +125,25 @@ class Session:
             self._follow()
 
     async def _wind_down(self) -> None:
-        while (left_s := self._leave_at - monotonic()) > 0:
-            await asyncio.sleep(min(left_s, DRAIN_POLL_S))
-            self._give_up(self._slots.starting_after(self._leave_at))
-            self._hand_back(only_saved=True)
-            if not self._core.tasks and not self._owes_notes:
-                break
-        self._give_up(self.running())
-        await self._wait_for_notes()
-        self._left = True
-        self._hand_back(only_saved=False)
+        await self._drain.run()
+        self._left, self._host.listener = True, None
         if unanswered := len(self._core.tasks):
             self._hub.warn(
                 "worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered
             )
         if self._transport is not None and not self._transport.is_closing():
-            self._write(self._transport, self._core.flush(monotonic()))
+            self._write(self._transport, self._core.flush(monotonic(), is_last=True))
             self._transport.close()
             self._transport = None
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._connection.closed.wait(), CLOSE_S)
 
-    def _give_up(self, tasks: list[Task]) -> None:
-        for task in tasks:
-            self._core.drop(task, Code.CANCELLED)
-        self._parting += tasks
-        self._ended(tasks)
-
-    def _hand_back(self, only_saved: bool) -> None:
-        """The seat's next worker is dealt whatever state the shard has by then."""
-        notes, parting, self._parting = self._core.notes, self._parting, []
-        for task in parting:
-            if only_saved and notes and notes.has_save(task.ticket):
-                self._parting.append(task)
-            else:
-                self._core.hand_back(task, monotonic())
-        self._follow()
-
-    @property
-    def _owes_notes(self) -> bool:
-        return bool(self._core.notes) and (self._core.welcome is None or self._core.welcome.notes)
-
-    async def _wait_for_notes(self) -> None:
-        end = monotonic() + LAST_NOTES_S
-        if self._parting:
-            await asyncio.sleep(NOTES_POLL_S)
-        while self._owes_notes and monotonic() < end:
-            self._hand_back(only_saved=True)
-            await asyncio.sleep(NOTES_POLL_S)
-        if self._owes_notes:
-            name = self._core.hello.name
-            self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
-
     def _take_note(self, note: TaskNote) -> None:
         self._core.note(note, monotonic())
         if self._core.welcome and not self._core.welcome.notes:
             self._complain("notes", "cannot save state or count spend until its node and relay are upgraded")
+        elif self._core.welcome and self._core.notes and self._core.notes.behind_s(monotonic()) > BEHIND_S:
+            self._complain("saves", "has saves that are over a second behind; save less, or less often")
         self._tell_refusals()
         self._follow()
 

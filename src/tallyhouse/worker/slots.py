@@ -8,7 +8,7 @@ A task that waits to run again after a `Retry` has no slot meanwhile. All of thi
 
 import asyncio
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from time import monotonic
 
 from tallyhouse.wire.worker import ERROR
@@ -73,6 +73,13 @@ class Slots:
         if runner := self._running.get(task):
             self._linger(task)
             runner.stop(task)
+
+    def is_running(self, task: Task) -> bool:
+        """Whether any of its code is."""
+        return task in self._running
+
+    def runs_any(self, tasks: Container[Task]) -> bool:
+        return any(task in tasks for task in self._running)
 
     def starting_after(self, moment: float) -> list[Task]:
         left_s = moment - monotonic()

@@ -12,10 +12,11 @@ from msgspec import Struct
 
 from tallyhouse import values
 from tallyhouse.errors import Invalid
-from tallyhouse.model.notes import Amounts, Meta, checked_amounts, encode_state
+from tallyhouse.model.notes import Amounts, Meta, encode_state, sound_amounts
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire.mesh import SHARD_BITS
 from tallyhouse.wire.worker import Offer
+from tallyhouse.worker.process import log
 
 _field = struct.Struct("<I").unpack_from
 _UNDECODED = object()
@@ -67,13 +68,17 @@ class LocalHost:
     draining = False
     listener: Callable[[TaskNote], None] | None = None  # while it serves
     pid = 0  # until it first does
+    _has_warned = False
 
     def listen(self, listener: Callable[[TaskNote], None]) -> None:
         self.listener, self.pid = listener, os.getpid()
 
     def send(self, note: TaskNote) -> None:
-        if self.listener:
-            self.listener(note)
+        if listener := self.listener:
+            listener(note)
+        elif self.pid and not self._has_warned:
+            self._has_warned = True
+            log.warning("a task's save or spend is lost, since its worker has stopped")
 
 
 class Task(Struct, gc=False, eq=False):
@@ -138,8 +143,12 @@ class Task(Struct, gc=False, eq=False):
     @property
     def saved(self) -> Any:
         """The last state that was saved for this seat, by this worker or an earlier one, or None."""
-        data = self.state or (self.offer.extra.saved if self.offer.extra else None)
-        return None if data is None else values.decode(data)
+        return None if (data := self.last_state) is None else values.decode(data)
+
+    @property
+    def last_state(self) -> bytes | None:
+        """The same, encoded."""
+        return self.state or (self.offer.extra.saved if self.offer.extra else None)
 
     def save(self, state: object) -> None:
         """Keep up to 64 KiB for the seat's next worker. It does not wait, and the state is in no seal."""
@@ -148,8 +157,11 @@ class Task(Struct, gc=False, eq=False):
 
     def spend(self, /, **amounts: float) -> None:
         """Add to the job's `spent`, as in `task.spend(tokens=n)`. It counts whatever becomes of the task."""
-        if checked := checked_amounts("the spend", amounts):
-            self._send(TaskNote(self.ticket, amounts=checked))
+        sound, fault = sound_amounts("the spend", amounts)
+        if sound:
+            self._send(TaskNote(self.ticket, amounts=sound))
+        if fault:
+            raise Invalid(fault)
 
     def _send(self, note: TaskNote) -> None:
         if self.host.pid not in (0, os.getpid()):

@@ -233,7 +233,7 @@ class Worker:
         report = partial(self._report, hub)
         self._session = Session(hub, self._profile, self.relay, self._hello(), runners, self._host, report)
         if not self._host.draining and not self._broken:
-            await _see_through(hub, self._session)
+            await _see_through(hub, self._session, self.grace - CLOSE_S)
 
     def drain(self) -> None:
         """Take no more tasks, finish those in hand, and then let `serve` return. Any thread may call it."""
@@ -241,7 +241,7 @@ class Worker:
         self._grace_ends = min(self._grace_ends, monotonic() + self.grace)
         hub, session = self._hub, self._session
         if hub and session:
-            hub.io.post(session.drain, self.grace - min(EXIT_S, self.grace / 2))
+            hub.io.post(session.drain, self.grace - min(EXIT_S, self.grace / 2), self.grace - CLOSE_S)
 
     def waits_for(self, loop: asyncio.AbstractEventLoop) -> bool:
         """Whether the caller, by blocking that loop, holds up this worker's start or its async handlers."""
@@ -266,7 +266,7 @@ class Worker:
         """On the hub's thread. A worker that cannot work gives up its seats, and leaves the live count."""
         self._broken = self._broken or why
         if self._session:
-            self._session.drain(0)
+            self._session.drain(0, self.grace - CLOSE_S)
 
     def _left_s(self) -> float:
         """Of the grace, which begins now if the worker is ending with no drain."""
@@ -324,12 +324,12 @@ class Worker:
             log.error("an on_outcome hook failed", exc_info=error)
 
 
-async def _see_through(hub: Hub, session: Session) -> None:
+async def _see_through(hub: Hub, session: Session, most_s: float) -> None:
     done = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(session.run(), hub.io.loop))
     try:
         await asyncio.shield(done)
     except asyncio.CancelledError:
-        hub.io.post(session.drain, 0)
+        hub.io.post(session.drain, 0, most_s)
         await done
         raise
 

@@ -1,0 +1,107 @@
+"""The end of a worker's tasks, once it has been told to stop. It runs on the hub's thread.
+
+A seat's next worker is dealt whatever state the shard has by then. So a seat is handed back only once its
+task's code has stopped and its last save is confirmed, or else when the time is up.
+"""
+
+import asyncio
+from collections.abc import Callable
+from math import inf
+from time import monotonic
+
+from tallyhouse.model.outcome import Code
+from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.hub import Hub
+from tallyhouse.worker.slots import Runners, Slots
+from tallyhouse.worker.task import Task
+
+POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
+LAST_POLL_S = 0.01
+LEAST_S = 0.4  # for last saves and spend, even with no grace
+DOUBTFUL_S = 1.0  # for what may never come: the end of a thread, or a connection
+SAVE_S = 0.03  # that a state of the largest size may take, while a whole fleet is sending theirs
+
+
+class Drain:
+    def __init__(
+        self,
+        hub: Hub,
+        core: WorkerCore,
+        slots: Slots,
+        runners: Runners,
+        ended: Callable[[list[Task]], None],
+        changed: Callable[[], None],
+    ) -> None:
+        self._hub, self._core, self._slots, self._runners = hub, core, slots, runners
+        self._ended = ended  # stops tasks that the core has dropped
+        self._changed = changed  # called when the core may have more to send
+        self._stop_at = self._end_at = inf
+        self._parting: list[Task] = []  # stopped, with seats that have yet to be handed back
+
+    def limit(self, stop_at: float, end_at: float) -> None:
+        """When tasks are cancelled, and when the worker leaves, at the latest."""
+        self._stop_at, self._end_at = min(self._stop_at, stop_at), min(self._end_at, end_at)
+
+    async def run(self) -> None:
+        began = monotonic()
+        while (left_s := self._stop_at - monotonic()) > 0:
+            await asyncio.sleep(min(left_s, POLL_S))
+            self._give_up(self._slots.starting_after(self._stop_at))
+            self._give_up(self._short_of_time_to_save(began))
+            self._hand_back(self._is_settled)
+            if not (self._core.tasks or self._parting or self._owes_notes):
+                break
+        self._give_up([task for task in self._core.tasks.values() if not task.row])
+        await self._wait_for_last_notes()
+        self._hand_back(lambda _: True)
+
+    def _short_of_time_to_save(self, began: float) -> list[Task]:
+        """Tasks that have states are stopped in time to send one more each, but get half of the drain."""
+        now = monotonic()
+        if now < (began + self._end_at) / 2:
+            return []
+        saving = [task for task in self._core.tasks.values() if not task.row and task.last_state is not None]
+        return saving if now + SAVE_S * len(saving) >= self._stop_at else []
+
+    async def _wait_for_last_notes(self) -> None:
+        """An async handler that was cancelled before the drain may be cleaning up too."""
+        stopped_at = monotonic()
+        end_at = max(self._end_at, stopped_at + LEAST_S)
+        for runner in self._runners.values():
+            runner.dismiss(end_at - stopped_at)
+        while (now := monotonic()) < end_at:
+            self._hand_back(self._is_settled)
+            is_coming = self._slots.runs_any(self._hub.on_app_loop) or (
+                self._owes_notes and self._core.welcome
+            )
+            if is_coming:
+                stopped_at = now
+            elif not (self._parting or self._owes_notes) or now > stopped_at + DOUBTFUL_S:
+                break
+            await asyncio.sleep(LAST_POLL_S)
+        if self._owes_notes:
+            name = self._core.hello.name
+            self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
+
+    @property
+    def _owes_notes(self) -> bool:
+        return bool(self._core.notes) and (self._core.welcome is None or self._core.welcome.notes)
+
+    def _is_settled(self, task: Task) -> bool:
+        notes = self._core.notes if self._owes_notes else None
+        return not (self._slots.is_running(task) or (notes and notes.has_save(task.ticket)))
+
+    def _give_up(self, tasks: list[Task]) -> None:
+        for task in tasks:
+            self._core.drop(task, Code.CANCELLED)
+        self._parting += tasks
+        self._ended(tasks)
+
+    def _hand_back(self, is_ready: Callable[[Task], bool]) -> None:
+        parting, self._parting = self._parting, []
+        for task in parting:
+            if is_ready(task):
+                self._core.hand_back(task, monotonic())
+            else:
+                self._parting.append(task)
+        self._changed()

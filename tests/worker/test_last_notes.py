@@ -1,0 +1,114 @@
+"""What a task saves or spends at its very end reaches the node, and before its seat does."""
+
+import asyncio
+import json
+import queue
+import sys
+import time
+
+import pytest
+from msgspec.msgpack import decode
+
+from tallyhouse import values
+from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import frame
+from tests.worker.hosts import script, serving
+from tests.worker.scripted import pack, tasks
+from tests.worker.test_worker import worker_of
+
+WELCOME = frame(wire.WELCOME, pack(wire.Welcome(identity=b"me", worker=1, node="a", nodes={}, notes=True)))
+LONG = {"remaining_ms": 90_000, "expires_ms": 90_000}
+
+
+def notes_before(gateway, last):
+    """Confirms each note until a row of that kind comes. Returns the last state, and the spend."""
+    state, accounts = None, {}
+    while (row := gateway.row())[1] != last:
+        assert row[1] == wire.NOTE
+        note = decode(row[2], type=wire.Note)
+        state = values.decode(note.save) if note.save else state
+        accounts[note.account] = note.spent.get("tokens", 0)
+        gateway.send(frame(wire.NOTED, pack([(note.serial, "")])))
+    return state, sum(accounts.values())
+
+
+@pytest.mark.parametrize("is_async", [True, False])
+def test_a_seat_is_handed_back_only_once_its_code_has_cleaned_up_and_saved(gateway, is_async):
+    began = queue.Queue()
+
+    def plain(task):
+        began.put(task)
+        while not task.cancelled:
+            time.sleep(0.01)
+        time.sleep(0.1)
+        task.spend(tokens=5), task.save("last")
+
+    async def waiting(task):
+        try:
+            began.put(task)
+            await asyncio.sleep(99)
+        finally:
+            await asyncio.sleep(0.6)
+            task.spend(tokens=5), task.save("last")
+
+    with serving(worker_of(gateway, waiting if is_async else plain)) as [served]:
+        gateway.accept(WELCOME)
+        gateway.send(tasks(1, **LONG))
+        began.get(timeout=10)
+        served.get_loop().call_soon_threadsafe(served.cancel)
+        assert notes_before(gateway, wire.RELEASED) == ("last", 5)
+
+
+def test_many_tasks_with_states_are_stopped_in_time_to_send_them(gateway):
+    began, stopped = queue.Queue(), queue.Queue()
+
+    async def handler(task):
+        try:
+            began.put(task)
+            await asyncio.sleep(99)
+        finally:
+            stopped.put(task.round)
+
+    with serving(worker := worker_of(gateway, handler, slots=100, grace=6)):
+        gateway.accept(WELCOME)
+        gateway.send(tasks(1, **LONG) + tasks(*range(2, 100), extra=wire.Extra(saved=b"\1"), **LONG))
+        plain, *_ = [began.get(timeout=10) for _ in range(99)]
+        worker.drain()
+        assert sorted(stopped.get(timeout=10) for _ in range(98)) == list(range(2, 100))
+        assert not plain.cancelled
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("lines", "last"),
+    [
+        ([{"spend": {"tokens": 90}, "save": "x" * 70_000}], wire.ERROR),
+        ([{"spend": {"tokens": 90}, "save": "x" * 70_000, "retry": 1}], wire.ERROR),
+        ([{"spend": {"tokens": 90, "usd": None}, "value": 1}], values.INT),
+        ([{"spend": {"usd": "free", "tokens": 90}}], wire.ERROR),
+        ([{"spend": {"tokens": 90} | {str(n): 1 for n in range(70)}, "value": 1}], values.INT),
+        (["a log", "another", {"spend": {"tokens": 90}}], wire.ERROR),
+    ],
+    ids=["a large save", "with a reply", "null", "text", "many names", "after stray lines"],
+)
+def test_a_commands_sound_spend_counts_whatever_comes_with_it(gateway, profile, lines, last):
+    output = profile.with_name("output")
+    ids = [line | {"task_id": 1} if isinstance(line, dict) else line for line in lines]
+    output.write_text("".join(json.dumps(line) + "\n" for line in ids))
+    program = f"import os; input(); os.write(1, open({str(output)!r}, 'rb').read()); input()"
+    with script(profile, f"worker.command('h', {[sys.executable, '-c', program]})"):
+        gateway.accept(WELCOME)
+        gateway.send(tasks(1, **LONG))
+        found = dict(gateway.row()[1:] for _ in range(2))
+    assert found.keys() == {wire.NOTE, last}
+    assert decode(found[wire.NOTE], type=wire.Note).spent["tokens"] == 90
+
+
+def test_a_bad_amount_raises_and_the_others_count(gateway):
+    with serving(worker_of(gateway, lambda task: task.spend(usd=None, tokens=90))):
+        gateway.accept(WELCOME)
+        gateway.send(tasks(1, **LONG))
+        found = dict(gateway.row()[1:] for _ in range(2))
+        note = decode(found[wire.NOTE], type=wire.Note)
+        gateway.send(frame(wire.NOTED, pack([(note.serial, "")])))
+    assert note.spent == {"tokens": 90} and b"'usd' in the spend must be a number" in found[wire.ERROR]
