@@ -3,9 +3,13 @@
 import pytest
 from msgspec.msgpack import decode
 
-from tallyhouse import limits
+from tallyhouse import limits, values
 from tallyhouse.gateway import notes
+from tallyhouse.model.outcome import Code
+from tallyhouse.rounds.replicated.notes import supersedes
+from tallyhouse.rounds.replicated.state import Saved
 from tallyhouse.wire import worker as wire
+from tallyhouse.wire.mesh import SeatNote
 from tallyhouse.worker.notebook import Notebook
 from tests.seats.bench import FAIL, Bench
 from tests.seats.test_notes import job_of, save, spend
@@ -104,3 +108,96 @@ def test_no_row_that_moves_a_seat_overtakes_its_save(kind):
         worker.answer(task) if kind == wire.ERROR else worker.core.rest(task, b"busy", bench.now)
     bench.run(0.5)
     assert told == [True] * 20
+
+
+def paused_past_its_patience():
+    bench = Bench(fanout=1, deadline=600, attempts=5)
+    [first] = bench.hire("a", notes=True)
+    bench.submit(key="k")
+    save(bench, first, "before the pause")
+    bench.run(0.5)
+    first.freeze()
+    return bench, first
+
+
+def wake(bench, worker, node):
+    worker.hang_up()
+    worker.frozen = False
+    worker.connect(node)
+    bench.run(0.5)
+
+
+def drain(bench, worker):
+    worker.core.drain(bench.now)
+    bench.run(0.1)
+    worker.core.release(worker.tasks[0], Code.CANCELLED, bench.now)
+    bench.run(0.1)
+    worker.hang_up()
+
+
+@pytest.mark.parametrize("node", "ac")
+def test_a_worker_that_outlasts_its_stand_in_has_its_saves_kept(node):
+    bench, first = paused_past_its_patience()
+    [second] = bench.hire("b", notes=True)
+    bench.run(6)
+    save(bench, second, "the stand-in's")
+    bench.run(0.5)
+    second.hang_up()
+    bench.elect()
+    bench.run(0.5)
+    save(bench, first, "last")
+    wake(bench, first, node)
+    drain(bench, first)
+    [third] = bench.hire("c", notes=True)
+    bench.run(7)
+    assert [task.saved for task in third.tasks] == ["last"]
+
+
+def test_a_save_that_was_held_up_does_not_undo_a_later_one_and_is_not_confirmed():
+    bench, first = paused_past_its_patience()
+    [second] = bench.hire("b", notes=True)
+    bench.run(6)
+    wake(bench, first, "a")
+    bench.nodes["b"].lag()
+    save(bench, second, "held up")
+    bench.run(0.5)
+    save(bench, first, "last")
+    bench.run(0.5)
+    bench.elect()
+    bench.nodes["b"].recover()
+    bench.run(1)
+    [round_] = bench.shards[1].machine.open.values()
+    assert values.decode(round_.asked.saved[0].state) == "last"
+    assert second.core.notes.refusals == ["another worker has had its seat, and has saved since"]
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("fault", ["", "election before", "election after"])
+def test_a_seat_that_waits_for_a_slot_gets_what_was_saved_meanwhile(node, fault):
+    bench, first = paused_past_its_patience()
+    bench.job(2, fanout=1, deadline=600, needs=("other",))
+    [busy] = bench.hire(node, notes=True, slots=1, tags=["other"])
+    bench.run(0.5)
+    bench.submit(job=2)
+    bench.run(6)
+    wake(bench, first, "c")
+    if fault == "election before":
+        bench.elect()
+        bench.run(1)
+    if fault == "election after":
+        bench.nodes[node].freeze()
+    save(bench, first, "last")
+    bench.run(0.3)
+    if fault == "election after":
+        bench.nodes[node].updates.clear()
+        bench.nodes[node].recover()
+        bench.elect()
+    bench.run(1)
+    drain(bench, first)
+    busy.answer()
+    bench.run(4)
+    assert [(task.job, task.saved) for task in busy.tasks] == [("j2", None), ("j1", "last")]
+
+
+def test_an_entry_from_before_format_7_keeps_the_later_attempts_state():
+    assert not supersedes(SeatNote(1, 0, 0, 1, wire.Note(9, b"a")), Saved(b"b", 1, 2, 1))

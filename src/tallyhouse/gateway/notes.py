@@ -17,28 +17,33 @@ from tallyhouse import limits
 from tallyhouse.errors import Invalid, ProtocolError
 from tallyhouse.gateway.epochs import Epochs
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.presence.leases import NO_LEASE
 from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.seating.assignments import SeatAssignments
+from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.notes import checked_amounts
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import decode, frame
 from tallyhouse.wire.mesh import SeatNote, job_of, round_key
-from tallyhouse.wire.worker import NOTED, Note
+from tallyhouse.wire.worker import ACCOUNT_S, NOTED, Note
 
-WINDOW_BYTES = 256 << 10  # that the leader has yet to answer
-WAITING_BYTES = 32 * limits.MIB  # past which more are dropped, for their workers to resend
-GATHER_S = 0.05  # between batches, unless a window's worth waits, or a result of the same job goes
+WINDOW_BYTES = 2 * limits.MIB  # that the leader has yet to answer
+BATCH_BYTES = 128 << 10
+WAITING_BYTES = 128 * limits.MIB  # past which more are dropped, to be resent. Half holds a job's states.
+GATHER_S = 0.05  # between batches, unless a whole one waits, or a result of the same job goes
 NOTE_BYTES = 256  # that each counts as, besides its blob
+SPEND_S = ACCOUNT_S - 120  # after which the shard might have counted a copy of it, and forgotten that
 
 _note = Decoder(Note)
 
 Subject = tuple[int, int, int]  # a worker, and its round and seat, or else its job and -1
-Kept = tuple[SeatNote, int, int]  # with its epoch's tag, and its size
+Kept = tuple[SeatNote, int, int, float]  # with its epoch's tag, its size, and when it came
 
 
 class NoteQueue:
-    def __init__(self, roster: Roster, outbox: Outbox, epochs: Epochs) -> None:
+    def __init__(self, roster: Roster, outbox: Outbox, epochs: Epochs, assignments: SeatAssignments) -> None:
         self.busy = False  # it has some to send now
-        self._roster, self._outbox, self._epochs = roster, outbox, epochs
+        self._roster, self._outbox, self._epochs, self._assignments = roster, outbox, epochs, assignments
         self._waiting: dict[int, dict[Subject, Kept]] = {}  # by job, in turn
         self._sent: deque[Kept] = deque()
         self._waiting_bytes: dict[int, int] = defaultdict(int)  # by job
@@ -60,7 +65,8 @@ class NoteQueue:
             else:
                 size = len(blobs[index]) + NOTE_BYTES
                 if self._has_room(job_of(key), size):
-                    self._keep((SeatNote(key, seat, attempt, worker, note), tag, size))
+                    self._note_hold(new := SeatNote(key, seat, attempt, worker, note))
+                    self._keep((new, tag, size, now))
         _tell(self._roster, self._outbox, refused, now)
         self._review()
 
@@ -73,18 +79,22 @@ class NoteQueue:
         if self._waiting and not self._waiting.keys().isdisjoint(map(job_of, results["key"].tolist())):
             self._stop_gathering()
 
-    def take(self, now: float) -> list[SeatNote]:
+    def take(self, clock: ShardClock, now: float) -> list[SeatNote]:
         """For a report."""
         taken, self._gather_until = [], now + GATHER_S
         while self._waiting and self._sent_bytes < WINDOW_BYTES:
             job = next(iter(self._waiting))
             theirs = self._waiting.pop(job)
-            note, tag, size = kept = theirs.pop(next(iter(theirs)))
+            note, tag, size, came = kept = theirs.pop(next(iter(theirs)))
             self._waiting_bytes[job] -= size
             if theirs:
                 self._waiting[job] = theirs
             else:
                 del self._waiting_bytes[job]
+            if note.note.spent and came < now - SPEND_S:
+                continue
+            self._note_hold(note)
+            note.at = clock.read(came)
             self._sent.append(kept)
             self._sent_bytes += size
             is_lost = tag != self._epochs.tag and self._epochs.is_lost(tag, note.key)
@@ -101,7 +111,7 @@ class NoteQueue:
         _tell(
             self._roster,
             self._outbox,
-            [(each.worker, each.note.serial, why) for (each, _, _), why in pairs],
+            [(each.worker, each.note.serial, why) for (each, *_), why in pairs],
             now,
         )
         self._review()
@@ -112,6 +122,17 @@ class NoteQueue:
             self._keep(self._sent.popleft())
         self._sent_bytes = 0
         self._stop_gathering()
+
+    def _note_hold(self, each: SeatNote) -> None:
+        """Both as it comes and as it goes, since it may be read just ahead of its worker's inventory."""
+        if each.note.save is None or each.is_held:
+            return
+        if self._assignments.joining_since < math.inf:
+            each.is_held = True
+        elif round_ := self._assignments.get(each.key):
+            holds = round_.holds
+            are_its = (holds.workers.view("u8") == each.worker) & (holds.seats == each.seat)
+            each.is_held = bool((holds.leases[are_its] != NO_LEASE).any())
 
     def _has_room(self, job: int, size: int) -> bool:
         """A job may have half of what the others leave."""
@@ -132,7 +153,7 @@ class NoteQueue:
         self._review()
 
     def _review(self) -> None:
-        is_due = self._gather_until == -math.inf or sum(self._waiting_bytes.values()) >= WINDOW_BYTES
+        is_due = self._gather_until == -math.inf or sum(self._waiting_bytes.values()) >= BATCH_BYTES
         self.busy = bool(self._waiting) and is_due and self._sent_bytes < WINDOW_BYTES
 
 

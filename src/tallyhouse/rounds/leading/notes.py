@@ -4,13 +4,15 @@ import math
 from collections import Counter, deque
 
 from tallyhouse import limits
-from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.notes import saved_by, supersedes
 from tallyhouse.rounds.replicated.state import Saved
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.mesh import FillSeats, SeatNote, job_of
+from tallyhouse.wire.mesh import FillSeats, RoundSeats, SeatNote, job_of
 
 ENTRY_BYTES = 512 << 10
 NOTE_BYTES = 256  # that each counts as, besides its state
@@ -26,15 +28,18 @@ class Notes:
         self._machine = machine
         self._held: Counter[int] = Counter()  # by job: bytes of states, and of some that have gone since
         self._total, self._counted_at = 0, -math.inf
+        self._taken: dict[tuple[int, int], Saved] = {}  # for the entry being made, by round and seat
 
-    def take(self, entry: Entry) -> Answers:
+    def take(self, entry: Entry) -> tuple[Answers, int]:
+        """With their bytes."""
         answers, size = [], 0
         while self.waiting and size < ENTRY_BYTES:
             session, each = self.waiting.popleft()
             if not session.lost:
                 answers.append((session, self._take(each, entry)))
                 size += len(each.note.save or b"") + NOTE_BYTES
-        return answers
+        self._taken = {}
+        return answers, size
 
     def _take(self, each: SeatNote, entry: Entry) -> str:
         job, round_ = self._machine.jobs.get(job_of(each.key)), self._machine.open.get(each.key)
@@ -43,7 +48,14 @@ class Notes:
             if len(job.spent.keys() | each.note.spent.keys()) > max(limits.NOTE_NAMES, len(job.spent)):
                 return f"job {job.name!r} counts {limits.NOTE_NAMES} names already, and no others"
         elif each.note.save is not None and job and round_:
-            old = (round_.asked.saved or {}).get(each.seat)
+            old = self._taken.get((each.key, each.seat)) or (round_.asked.saved or {}).get(each.seat)
+            each.at = min(each.at or 0.0, entry.clock)
+            if old and not supersedes(each, old):
+                return (
+                    ""
+                    if old.worker == each.worker
+                    else "another worker has had its seat, and has saved since"
+                )
             more = len(each.note.save) - (len(old.state) if old else -NOTE_BYTES)
             if more > 0 and not self._has_room(job.id, more, entry.clock):
                 return (
@@ -52,6 +64,7 @@ class Notes:
                     f"and {limits.SHARD_STATE_BYTES:,}"
                 )
             entry.notes.append(each)
+            self._taken[each.key, each.seat] = saved_by(each)
         return ""
 
     def _has_room(self, job: int, more: int, clock: float) -> bool:
@@ -90,6 +103,46 @@ class Resumes:
             elif seats >> seat & 1:
                 self._room -= len(saved.state)
         return seats
+
+
+class Copies:
+    """Keeps current the states of seats that wait at gateways, since an earlier worker may go on saving."""
+
+    def __init__(self, machine: Machine, rounds: OpenRounds) -> None:
+        self._machine, self._rounds = machine, rounds
+        self._stale: dict[int, dict[tuple[int, int], None]] = {}  # rounds and seats, by session
+
+    def note_saves(self, notes: list[SeatNote]) -> None:
+        for each in notes:
+            if each.note.save is not None and (open_round := self._rounds.awake.get(each.key)):
+                for number, share in open_round.seats.shares.items():
+                    if share.queued >> each.seat & 1:
+                        self._stale.setdefault(number, {})[each.key, each.seat] = None
+
+    def note_inherited(self, session: Session, reports: list[RoundSeats]) -> None:
+        """A session's first reports. The seats that wait there may have missed any save."""
+        for report in reports:
+            for key in (report.key, *report.alike) if report.waiting else ():
+                round_, waiting = self._machine.open.get(key), bitmaps.unpack(report.waiting)
+                for seat in round_.asked.saved or () if round_ else ():
+                    if waiting >> seat & 1:
+                        self._stale.setdefault(session.number, {})[key, seat] = None
+
+    def send(self, sessions: list[Session]) -> None:
+        """As many as each gateway has room for."""
+        stale, self._stale = self._stale, {}
+        for session in sessions if stale else ():
+            seats = stale.get(session.number)
+            while seats and session.can_take_input(limits.STATE_BYTES):
+                key, seat = next(iter(seats))
+                del seats[key, seat]
+                round_ = self._machine.open.get(key)
+                if round_ and (saved := (round_.asked.saved or {}).get(seat)):
+                    session.next_update.states.append((key, seat, saved.state))
+                    session.count_input(max(len(saved.state), SMALL_INPUT_BYTES))
+                    session.updated_at = -math.inf
+            if seats:
+                self._stale[session.number] = seats
 
 
 def attach_states(states: dict[int, Saved], session: Session, order: FillSeats) -> None:

@@ -3,6 +3,7 @@
 A saved state is kept with its round's input, so it is in snapshots and backups, and goes at the seal.
 """
 
+import math
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
@@ -30,17 +31,29 @@ def record(machine: "Machine", notes: list[SeatNote]) -> None:
         round_ = machine.open[key]
         states = dict(round_.asked.saved or {})  # a snapshot may be reading the last
         for each in some:
-            new = Saved(each.note.save or b"", each.attempt, each.worker, each.note.serial)
-            if each.seat not in states or _supersedes(new, states[each.seat]):
-                states[each.seat] = new
+            if supersedes(each, states.get(each.seat)):
+                states[each.seat] = saved_by(each)
         round_.asked = replace(round_.asked, saved=states)
 
 
-def _supersedes(new: Saved, old: Saved) -> bool:
-    """Two workers share an attempt only if the coordinator lost the first. Either's state will do."""
-    if new.attempt != old.attempt:
-        return new.attempt > old.attempt
-    return new.worker != old.worker or new.serial > old.serial
+def saved_by(each: SeatNote) -> Saved:
+    at = -math.inf if each.at is None else each.at
+    return Saved(each.note.save or b"", each.attempt, each.worker, each.note.serial, at)
+
+
+def supersedes(new: SeatNote, old: Saved | None) -> bool:
+    """The last save stands, but a worker that has lost the seat cannot undo a later attempt's.
+
+    One that was only paused has not lost it, and may outlast its stand-in.
+    """
+    if old is None:
+        return True
+    is_later = new.worker != old.worker or new.note.serial > old.serial
+    if new.at is None:
+        return is_later if new.attempt == old.attempt else new.attempt > old.attempt
+    if new.worker == old.worker:
+        return is_later
+    return new.at >= old.at and (new.is_held or new.attempt >= old.attempt)
 
 
 def _spend(job: Job, worker: int, note: Note, clock: float) -> None:

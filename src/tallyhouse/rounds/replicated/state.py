@@ -40,6 +40,7 @@ class Saved(Struct, array_like=True, gc=False):
     attempt: int = -1
     worker: int = 0
     serial: int = 0
+    at: float = -math.inf
 
 
 class Account(Struct, array_like=True, gc=False):
