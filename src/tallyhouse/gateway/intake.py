@@ -261,7 +261,7 @@ class Intake:
             inventories.count_rows(rows["connection"], now)
         if shard and note == HELD:
             self._adopt(self._session(shard), rows, attempt, now)
-            self._session(shard).cancel_unwanted(rows)
+            self._session(shard).leftovers.bring(rows, now)
         elif shard and note:
             self._session(shard).assignments.release(rows, attempt, now)
         elif shard:

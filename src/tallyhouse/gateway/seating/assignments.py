@@ -40,7 +40,6 @@ GATHER_WORKERS = 2500  # on a gateway, where a trickle of returners changes ever
 GATHER_S = 0.15
 CROWD_GAP_S = 0.015  # after which a crowd is over. Graces stand still until its seats are adopted.
 ADOPTED_ROUNDS = 1000  # in one step
-CANCELLED_S = 15.0  # after a seal, in which a worker that comes back with one of its tasks is told to stop
 
 _Brought = tuple[int, float, bytearray, bytes]  # see `_dealing.sort_brought`
 
@@ -56,7 +55,6 @@ class SeatAssignments:
         self._rounds, self.answered = self._register.by_key, self._register.answered
         self._unlisted: set[int] = set()  # those that were not open when they came
         self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
-        self._cancelled: dict[int, float] = {}  # when, by round; the earliest first
         self._gathered: dict[int, list[bytes]] = {}  # by attempt: see `adopt`
         self._adopting: deque[tuple[list[_Brought], float]] = deque()  # the same in steps, with `came`
         self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
@@ -100,7 +98,7 @@ class SeatAssignments:
         while self._adopting:
             self._adopt_some(now)
         lost = [self.forget(key) for key in sorted(self.open | self._rounds.keys()) if is_lost(key)]
-        self.open, self._last_sealed, self._cancelled = set(), {}, {}
+        self.open, self._last_sealed = set(), {}
         return list(filter(None, lost))
 
     def fill(self, order: FillSeats, zero: float) -> list[Assignment]:
@@ -241,13 +239,6 @@ class SeatAssignments:
                 round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
         return connections, held.seats
 
-    def note_cancelled(self, key: int, now: float) -> None:
-        self._cancelled[key] = now
-
-    def of_cancelled_rounds(self, rows: Column) -> Column:
-        keys = self._cancelled.keys() & set(rows["key"].tolist()) if self._cancelled else ()
-        return rows[np.isin(rows["key"], np.array(list(keys), "u8"))] if keys else rows[:0]
-
     def note_time(self, now: float) -> None:
         """A leader that loses this gateway must know which tasks had arrived."""
         if now >= min(self._gathering_since + GATHER_S, self._crowded_at + CROWD_GAP_S):
@@ -316,9 +307,6 @@ class SeatAssignments:
     def tidy(self, now: float) -> None:
         self._unlisted = {key for key in self._unlisted if key not in self.open and key in self._rounds}
         self.drop([key for key in self._unlisted if self._rounds[key].forget_at < now])
-        old = itertools.takewhile(lambda key: self._cancelled[key] < now - CANCELLED_S, self._cancelled)
-        for key in list(old):
-            del self._cancelled[key]
         if len(self._last_sealed) > 2 * limits.JOBS:  # most have ended
             self._last_sealed.clear()
 
