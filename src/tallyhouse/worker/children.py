@@ -26,6 +26,8 @@ CRASH_GAP_S = 0.05  # after any other
 LAST_WORDS_S = 1.0  # for a child to exit by itself, once its input has ended
 LAST_OUTPUT_S = 0.2  # after a child's exit, for its reply to pass through a helper such as `tee`
 FIRST_START_S = 30.0  # after which a child that has read no task may be stuck. It doubles each time.
+LOADING_POLL_S = 0.05
+LOADING_TIMEOUTS = 10  # of its task's, after which a child that has read nothing may be stuck
 QUICK_BYTES = 4096  # more is converted on another thread, so that heartbeats go on
 _TERMINATED = (0, -signal.SIGTERM, 128 + signal.SIGTERM)  # the last is how a shell reports it
 
@@ -64,6 +66,7 @@ class Program(Protocol):
     name: str
     logs: int  # the descriptor that they log to
     is_loaded_ahead: bool  # whether they say when they have loaded, and a spare is kept
+    loading_s: float  # that one may take before it reads its first task, if nothing suggests longer
 
     def take_main(self) -> Main:
         """What each of them calls. It is asked for once, and pickled."""
@@ -96,12 +99,16 @@ class Child:
         self._last_result: Result | None = None
         self._end_at: asyncio.TimerHandle | None = None
         self._is_over = False
+        self._look: asyncio.TimerHandle | None = None  # at whether it has read its first task
         self._host: Host = LocalHost()  # of its tasks
         self.loaded: asyncio.Future[str] = family.hub.io.loop.create_future()  # with why not, if it has ended
 
     def give(self, task: Task, finish: Finish) -> None:
         self._work, self._is_sent, self._is_stopped = (task, finish), False, False
         self._host = task.host
+        if not self._has_answered and task.offer.extra and task.offer.extra.timeout_ms:
+            self._stop_looking()
+            self._excuse_loading(task, task.offer.extra.timeout_ms / 1000, monotonic() - task.loading_s)
         self._changed.set()
 
     def stop(self, task: Task) -> None:
@@ -141,6 +148,23 @@ class Child:
             self._finish(self._last_result if self._last_result and not failure else _failure(failure))
         elif self._work:
             await self._explain_exit(code, was_unread)
+
+    def _excuse_loading(self, task: Task, timeout_s: float, since: float) -> None:
+        """Keep the task's timeout from running until the process reads it."""
+        family, age_s = self._family, monotonic() - self._born_at
+        if not self._work:
+            return
+        if self._is_sent and not self._pipes.is_unread():
+            family.loading_s = max(family.loading_s, 3 * (task.loading_s if self._was_spare else age_s))
+        elif task.loading_s < max(family.loading_s, LOADING_TIMEOUTS * timeout_s):
+            task.loading_s = monotonic() + LOADING_POLL_S - since
+            self._look = family.hub.io.loop.call_later(
+                LOADING_POLL_S, self._excuse_loading, task, timeout_s, since
+            )
+
+    def _stop_looking(self) -> None:
+        if self._look:
+            self._look.cancel()
 
     async def _converse(self) -> str:
         """Until the process is of no more use. Returns what it did wrong, if anything."""
@@ -286,6 +310,7 @@ class Child:
         self._changed.set()
 
     def _retire(self) -> None:
+        self._stop_looking()
         with suppress(ValueError):
             self._family.idle.remove(self)
 
@@ -308,6 +333,7 @@ class Children:
         self.launcher = LauncherLink(program.take_main(), program.logs)
         self.idle: list[Child] = []
         self.longest_start_s = FIRST_START_S
+        self.loading_s = program.loading_s
         self.last_words_s = program.allow(grace_s)
         self._lives: dict[asyncio.Task[None], Child] = {}
         self._is_broken = False

@@ -50,6 +50,7 @@ def check_command(argv: Sequence[str]) -> list[str]:
 
 class Command:
     is_loaded_ahead = False
+    loading_s = 15.0  # one that hangs before it reads looks the same
 
     def __init__(self, argv: list[str], warn: Callable[..., None]) -> None:
         self._argv = argv

@@ -93,7 +93,7 @@ class Slots:
         self._core.wake(task)
         if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
             limit_s = task.offer.extra.timeout_ms / 1000  # from now, since a hung call may have its slot
-            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
+            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s, monotonic())
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
@@ -104,7 +104,10 @@ class Slots:
             task.host = self._host
             runner.start(task, self._finish)
 
-    def _time_out(self, task: Task, limit_s: float) -> None:
+    def _time_out(self, task: Task, limit_s: float, began: float) -> None:
+        if task.loading_s and (left_s := began + task.loading_s + limit_s - monotonic()) > 0:
+            self._timeouts[task] = self._loop.call_later(left_s, self._time_out, task, limit_s, began)
+            return
         task.is_timed_out = True
         self._answer(task, of_text(ERROR, f"The task ran past the job's task_timeout of {limit_s:g} s."))
         self.stop(task)

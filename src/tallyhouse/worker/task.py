@@ -99,6 +99,7 @@ class Task(Struct, gc=False, eq=False):
     host: Host = LocalHost()  # set when it starts
     state: bytes | None = None  # the last that it has saved on this worker
     is_timed_out: bool = False
+    loading_s: float = 0.0  # for which it has waited for processes to load, which is not its own time
 
     @property
     def input(self) -> Any:

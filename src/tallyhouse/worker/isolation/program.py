@@ -55,6 +55,7 @@ async def prepare(
 
 class Isolated:
     is_loaded_ahead = True
+    loading_s = 600.0
 
     def __init__(self, name: str, parcel: Parcel, lifetime: Lifetime, warn: Callable[..., None]) -> None:
         self.name, self._lifetime, self._warn = name, lifetime, warn
