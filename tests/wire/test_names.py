@@ -16,8 +16,8 @@ from tallyhouse.node import binding, supervisor
 from tallyhouse.wire.transport import link, names
 from tallyhouse.wire.transport.link import Greeting, Handler, dial, listen
 from tallyhouse.wire.transport.sockets import listen_tcp
+from tallyhouse.worker.connecting import connect
 from tallyhouse.worker.dialer import Dial
-from tallyhouse.worker.session import connect
 
 needs_ipv6 = pytest.mark.skipif(not binding._is_own("::1"), reason="this machine has no IPv6 on loopback")
 
@@ -76,10 +76,10 @@ def test_a_relay_that_gives_up_on_a_slow_lookup_gets_its_answer_next_time(resolv
         async with serving() as port:
             attempt = asyncio.get_running_loop(), Dial("a", "a.test", port, 0, 1)
             with pytest.raises(TimeoutError):
-                await asyncio.wait_for(connect(*attempt, None), 0.01)
+                await asyncio.wait_for(connect(*attempt), 0.01)
             await asyncio.wrap_future(names._lookups["a.test"])
             resolver.delay_s = 30
-            (await asyncio.wait_for(connect(*attempt, None), 10)).close()
+            (await asyncio.wait_for(connect(*attempt), 10)).close()
 
     asyncio.run(run())
 

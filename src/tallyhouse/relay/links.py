@@ -24,7 +24,7 @@ from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.relay import BURST_WRITES, IDLE_PULSE_S, LINK, PING, LinkHello
 from tallyhouse.wire.worker import Welcome
-from tallyhouse.worker.dialer import Dial, Dialer, Moved, NoWelcome
+from tallyhouse.worker.dialer import Dial, Dialer, Moved, NoWelcome, Overtaken
 
 LEAST_PATIENCE_S = 0.08  # past the promised time, before a switch
 MOST_PATIENCE_S = 0.64  # which still moves the workers before they leave the live count
@@ -198,13 +198,13 @@ class Links:
         elif standby and active is None and now >= standby.hedge_at:
             self._overtaken.append(standby)
             self.standby, self._moving = None, False
-            self._redial(NoWelcome(), now)
+            self._redial(Overtaken(), now)
         if self.standby is None and now >= self._dial_at:
             self._dial(self.dialer.dial, now)
 
     def _dial(self, dial: Dial, now: float) -> None:
         if any(link.dial.node == dial.node for link in self._overtaken):  # it has yet to answer the last
-            self._redial(NoWelcome(), now)
+            self._redial(Overtaken(), now)
         else:
             self.standby = Link(
                 dial, now + dial.connect_s + dial.patience_s, [self._hello], hedge_at=now + HEDGE_S

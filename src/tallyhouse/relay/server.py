@@ -23,8 +23,8 @@ from tallyhouse.relay.links import Link
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
+from tallyhouse.worker.connecting import Connector
 from tallyhouse.worker.dialer import Moved
-from tallyhouse.worker.session import connect
 
 UNSENT_BYTES = 8 * limits.MIB  # on the active link, past which workers are not read
 BACKLOG_S = 0.001  # between tries at what a worker's socket would not take
@@ -79,6 +79,7 @@ class RelayServer:
         self.stopping = asyncio.Event()  # also set when the cluster has refused this relay for good
         self._source, self._profile = source, profile
         self._loop = asyncio.get_running_loop()
+        self._connector = Connector(self._loop, self.core.links.dialer)
         self._listener = listener
         workers = self.core.workers
         self._sockets = Sockets(
@@ -138,7 +139,8 @@ class RelayServer:
         if not self._profile.may_dial(f"[{link.dial.host}]:{link.dial.port}"):
             raise Unavailable(f"{link.dial.host} is another machine, and the profile does not set `tls`")
         tls = self._profile.tls(ALPN)
-        sock = await connect(self._loop, link.dial, tls)
+        sock, patience_s = await self._connector.open(link.dial, tls)
+        link.give_up_at = max(link.give_up_at, monotonic() + patience_s)
         transport, _ = await self._loop.create_connection(
             lambda: protocol, sock=sock, ssl=tls, server_hostname=link.dial.host if tls else None
         )

@@ -50,6 +50,8 @@ LONG_OUTAGE_S = 2 * LONGEST_GRACE_S
 RACE_GAP_S = 0.15  # and the round trips of a handshake, before one more connection to a balancer
 CONNECT_TRIPS, WELCOME_TRIPS = 1.5, 3  # round trips that are allowed for TCP, and for TLS and the Welcome
 
+BALANCED_REFUSALS = 20  # by which they must outnumber other failures, where one address leads to any node
+
 RELAY = "(relay)"  # in place of a node's name
 PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
 
@@ -77,6 +79,10 @@ class NoWelcome(Unavailable):
         super().__init__("the node did not answer in time")
 
 
+class Overtaken(NoWelcome):
+    """Another dial begins, while this one may yet be answered."""
+
+
 class Dial(Struct, frozen=True):
     node: str
     host: str
@@ -92,7 +98,7 @@ class Dialer:
 
     __slots__ = (
         "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
-        "_patience_s", "_race_until", "_random",
+        "_patience_s", "_race_until", "_random", "_refusals",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
         "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "has_echoes", "probe_at", "profile",
         "relay",
@@ -100,6 +106,7 @@ class Dialer:
 
     dial: Dial
     _patience_s: float
+    _refusals: int  # less other failures, through what may be a balancer
     _spare_at: float
     _failing_since: float
     _race_until: float
@@ -188,6 +195,8 @@ class Dialer:
             return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
+        if self.dial.node != RELAY and self._may_be_balanced and _is_refusal(why):
+            return self._plan([], now + self._random.uniform(0, MOVE_PAUSE_S))
         if self.dial.node != RELAY and not was_welcomed and self._failures < len(self._addresses):
             return self._plan([], now)  # a crowd has been spread out already, and some node is untried
         if now >= self._spare_at and (spares := [name for name in self._spares if name in self.profile]):
@@ -200,10 +209,18 @@ class Dialer:
 
     def is_refused(self, node: str, why: TallyhouseError) -> bool:
         """Note why a dial to this node failed. Returns whether that makes most nodes' refusals final."""
-        if isinstance(why, Unavailable | Overloaded) or node in self._spares:
+        if self._may_be_balanced:
+            if not isinstance(why, Overtaken):
+                self._refusals = self._refusals + 1 if _is_refusal(why) else max(0, self._refusals - 1)
+            return self._refusals >= BALANCED_REFUSALS and _is_refusal(why)
+        if not _is_refusal(why) or node in self._spares:
             return False
         self._refusers.add(node)
         return 2 * len(self._refusers) > len(self._addresses)
+
+    @property
+    def _may_be_balanced(self) -> bool:
+        return bool(self.balancer) if self._nodes else len(self.profile) == 1
 
     @property
     def _addresses(self) -> dict[str, str]:
@@ -266,6 +283,7 @@ class Dialer:
         self._failures, self._spare_at, self._failing_since = 0, inf, inf
         self._patience_s, self._await_relay_until, self._race_until = FIRST_PATIENCE_S, -inf, -inf
         self._refusers: set[str] = set()
+        self._refusals = 0
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
         """A node that has never failed, at random, which spreads a fleet evenly. Then the longest untried."""
@@ -280,3 +298,7 @@ class Dialer:
         gap_s = RACE_GAP_S + WELCOME_TRIPS * self._round_trip_s if at < self._race_until else None
         self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s, gap_s)
         return self.dial
+
+
+def _is_refusal(why: TallyhouseError) -> bool:
+    return not isinstance(why, Unavailable | Overloaded)

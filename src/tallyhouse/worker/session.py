@@ -10,24 +10,20 @@ from functools import partial
 from math import inf
 from random import Random
 from time import monotonic
-from typing import Any, NamedTuple
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S, MOST_RESENDS
-from tallyhouse.wire.transport.names import resolve
-from tallyhouse.wire.transport.proxy import Proxy, proxy_for
-from tallyhouse.wire.transport.tcp import info_of, tcp_info
+from tallyhouse.wire.transport.tcp import tcp_info
 from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
+from tallyhouse.worker.connecting import Connector
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
 from tallyhouse.worker.drain import Drain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.process import private
 from tallyhouse.worker.race import race
 from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.task import LocalHost, Task, TaskNote
@@ -74,6 +70,7 @@ class Session:
         self._host = host
         self._report = report
         self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
+        self._connector = Connector(self._loop, self._dialer)
         self._core = WorkerCore(hello, self._welcomed)
         self._slots = Slots(self._loop, self._core, runners, host, self._follow, self._complain)
         self._transport: asyncio.Transport | None = None
@@ -222,8 +219,7 @@ class Session:
 
     async def _open(self, dial: Dial, on_data: Callable[[bytes], None]) -> Opened:
         tls, connection = self._tls_for(dial), Connection(on_data)
-        sock = await connect(self._loop, dial, tls)
-        patience_s = self._dialer.reached(dial, info_of(sock).round_trip_us / 1e6 if dial.port else 0.0)
+        sock, patience_s = await self._connector.open(dial, tls)
         give_up_at = monotonic() + patience_s
         try:
             async with asyncio.timeout(patience_s):
@@ -318,20 +314,6 @@ class Session:
             self._hub.warn("worker %r %s", self._core.hello.name, text)
 
 
-async def connect(loop: asyncio.AbstractEventLoop, dial: Dial, tls: ssl.SSLContext | None) -> socket.socket:
-    """`tls` is what the caller will use on it."""
-    if tls and dial.node != RELAY and (proxy := proxy_for(dial.host, dial.port)):
-        return await _connect_through(proxy, loop, dial)
-    if dial.port:
-        return await _connect_tcp(loop, dial)
-    with ExitStack() as unless_connected:
-        sock = unless_connected.enter_context(private(socket.socket(socket.AF_UNIX)))
-        sock.setblocking(False)
-        sock.connect(dial.host)  # a Unix socket connects or fails at once
-        unless_connected.pop_all()
-        return sock
-
-
 async def _await_echo(loop: asyncio.AbstractEventLoop, sock: socket.socket) -> None:
     """With no TLS handshake, this shows that the node runs. A second hello would displace the first."""
     with ExitStack() as unless_echoed:
@@ -340,42 +322,3 @@ async def _await_echo(loop: asyncio.AbstractEventLoop, sock: socket.socket) -> N
         if await loop.sock_recv(sock, len(PROBE)) != PROBE:
             raise ConnectionError("the node did not echo this worker's probe")
         unless_echoed.pop_all()
-
-
-async def _connect_through(proxy: Proxy, loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
-    sock = await _connect_tcp(loop, replace(dial, host=proxy.host, port=proxy.port))
-    async with asyncio.timeout(dial.connect_s):
-        await proxy.tunnel(sock, dial.host, dial.port)
-    return sock
-
-
-async def _connect_tcp(loop: asyncio.AbstractEventLoop, dial: Dial) -> socket.socket:
-    """Try each of the host's addresses. A slow name server does not count against the time for that."""
-    failure = OSError(f"{dial.host} has no address")
-    for host in await resolve(dial.host):
-        family, kind, _, _, address = socket.getaddrinfo(host, dial.port, type=socket.SOCK_STREAM)[0]
-        try:
-            with ExitStack() as unless_connected:
-                sock = unless_connected.enter_context(private(socket.socket(family, kind)))
-                sock.setblocking(False)
-                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                await _connect_in_time(loop, sock, address, dial.connect_s)
-                unless_connected.pop_all()
-                return sock
-        except OSError as error:
-            failure = error
-    raise failure
-
-
-async def _connect_in_time(
-    loop: asyncio.AbstractEventLoop, sock: socket.socket, address: Any, wait_s: float
-) -> None:
-    """A loop that has stalled runs its timers first, so the kernel has the last word."""
-    try:
-        async with asyncio.timeout(wait_s):
-            await loop.sock_connect(sock, address)
-    except TimeoutError as timeout:
-        try:
-            sock.getpeername()
-        except OSError:
-            raise timeout from None

@@ -410,10 +410,12 @@ async def _connect(
     failure = OSError(f"{first_host} has no address")
     for address in await resolve(first_host):
         try:
-            async with asyncio.timeout(GREET_S):
+            async with asyncio.timeout(GREET_S) as limit:
                 sock = await connect_to_group((address, first_port), group)
                 if proxy:
-                    await proxy.tunnel(sock, host, port)
+                    limit.reschedule(None)
+                    took_s = await proxy.patient_tunnel(sock, host, port, GREET_S)
+                    limit.reschedule(asyncio.get_running_loop().time() + GREET_S + took_s)
                 _, link = await connect(new_link, sock=sock, ssl=tls, server_hostname=name)
             return link
         except OSError as error:

@@ -6,10 +6,14 @@ import contextlib
 import ipaddress
 import os
 import socket
+from time import monotonic
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
 REPLY_BYTES = 16 << 10
+LONGEST_TUNNEL_S = 30.0  # that a proxy may take to answer
+
+_took_s: dict[tuple[str, int], float] = {}
 
 
 class Proxy(NamedTuple):
@@ -25,6 +29,16 @@ class Proxy(NamedTuple):
             sock.close()
             raise
 
+    async def patient_tunnel(self, sock: socket.socket, host: str, port: int, least_s: float) -> float:
+        """Returns how long it took. Each is allowed twice the time of the last to that address."""
+        began = monotonic()
+        try:
+            async with asyncio.timeout(min(LONGEST_TUNNEL_S, max(least_s, 2 * _took_s.get((host, port), 0)))):
+                await self.tunnel(sock, host, port)
+        finally:
+            took_s = _took_s[host, port] = monotonic() - began
+        return took_s
+
     async def _ask(self, sock: socket.socket, host: str, port: int) -> None:
         """A node says nothing first, so none of its bytes are read."""
         loop, target = asyncio.get_running_loop(), f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
@@ -32,10 +46,12 @@ class Proxy(NamedTuple):
         if self.login:
             lines.append(f"Proxy-Authorization: Basic {base64.b64encode(self.login.encode()).decode()}")
         await loop.sock_sendall(sock, "\r\n".join([*lines, "", ""]).encode())
-        reply = b""
-        while b"\r\n\r\n" not in reply and (more := await loop.sock_recv(sock, REPLY_BYTES - len(reply))):
-            reply += more
-        status = reply.partition(b"\r\n")[0].partition(b" ")[2].decode("latin-1")
+        reply, status = b"", "1"
+        while status.startswith("1"):  # an interim reply
+            while b"\r\n\r\n" not in reply and (more := await loop.sock_recv(sock, REPLY_BYTES - len(reply))):
+                reply += more
+            head, _, reply = reply.partition(b"\r\n\r\n")
+            status = head.partition(b"\r\n")[0].partition(b" ")[2].decode("latin-1")
         if not status.startswith("2"):
             cure = f"have it allow CONNECT to {target}"
             if status.startswith(("401", "407")):
