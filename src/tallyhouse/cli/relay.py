@@ -32,7 +32,7 @@ FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.option(
     "--take-over",
     is_flag=True,
-    help="Take the socket from a relay that is running. On SIGTERM that one passes its workers to this one.",
+    help="Take the socket from a running relay, once linked. On SIGTERM that one passes its workers here.",
 )
 def relay(
     profile: str | None,
@@ -55,4 +55,4 @@ def relay(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     log_as(socket.gethostname(), "relay")
     scrapes = listen_for_scrapes(metrics) if metrics else None
-    Parent(profile, listen_for_workers(listen, tls is not None, take_over), tls, scrapes).run()
+    Parent(profile, listen, listen_for_workers(listen, tls is not None, take_over), tls, scrapes).run()

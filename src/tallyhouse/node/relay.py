@@ -22,6 +22,7 @@ from time import monotonic
 import uvloop
 
 from tallyhouse.cluster.tasks import linger
+from tallyhouse.config.addresses import relay_endpoint
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.node.children import Child
@@ -29,13 +30,15 @@ from tallyhouse.node.garbage import collect_steadily
 from tallyhouse.node.process import tie_to
 from tallyhouse.relay.core import DRAIN_S
 from tallyhouse.relay.metrics import serve_metrics
-from tallyhouse.relay.server import RelayServer, is_served
+from tallyhouse.relay.server import RelayServer
+from tallyhouse.relay.socket_path import SocketPath
 
 LOOK_S = 0.1
 # Looks in a row that find the same turn overdue. A stall of the whole machine counts as one.
 FROZEN_LOOKS = 4  # which is before any of its workers would leave it
 BUSY_LOOKS = 30  # while it is running, or only waits for a core
 START_S = 2.0
+TEND_S = 0.5  # between looks at its socket's path
 STOP_S = 2 * DRAIN_S + 1
 REFUSED = 3  # the exit status of one that no replacement would help
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -60,38 +63,50 @@ class Slate:
 
 class WatchedServer(RelayServer):
     slate: Slate
+    path: SocketPath | None
 
     def follow(self) -> None:
         super().follow()
         self.slate.due_at[0] = max(monotonic(), self.core.wake_at)
+        if self.path and self.node:
+            self.path.take_over()
 
 
 class Parent:
     def __init__(
         self,
         source: ProfileSource,
+        where: str,
         listener: socket.socket,
         tls: Callable[[], ssl.SSLContext] | None,
         metrics: socket.socket | None,
     ) -> None:
         self._source, self._listener, self._tls, self._metrics = source, listener, tls, metrics
         self._child, self._slate = Child(), Slate()
-        self._path: str = listener.getsockname() if listener.family == socket.AF_UNIX else ""
-        self._inode = os.stat(self._path).st_ino if self._path else 0
+        is_unix = listener.family == socket.AF_UNIX
+        self._path = SocketPath(relay_endpoint(where)[0], listener) if is_unix else None
         self._replaced = 0
         self._due_at, self._overdue_looks = math.nan, 0
 
     def run(self) -> None:
         """Until SIGTERM or SIGINT. Raises if the cluster refuses this relay for good."""
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *STOP_SIGNALS})
+        with closing(self._path) if self._path else nullcontext():
+            self._watch()
+        self._stop()
+
+    def _watch(self) -> None:
+        tended_at = -math.inf
         while not signal.sigpending() & STOP_SIGNALS:
+            if self._path and monotonic() >= tended_at + TEND_S:
+                tended_at = monotonic()
+                self._path.tend()
             if self._child.pid is None and monotonic() >= self._child.due:
                 self._start()
             self._wait()
             if self._child.pid and self._is_frozen(self._child.pid):
                 os.kill(self._child.pid, signal.SIGKILL)
                 self._replace("has frozen")  # without waiting, since one that waits for a disk may not end
-        self._stop()
 
     def _start(self) -> None:
         self._slate, parent = Slate(), os.getpid()
@@ -120,7 +135,7 @@ class Parent:
 
     async def _serve(self) -> None:
         server = WatchedServer(self._source, self._listener, self._tls)
-        server.slate = self._slate
+        server.slate, server.path = self._slate, self._path
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches both, and the parent orders the stop
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, server.stopping.set)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
@@ -129,17 +144,11 @@ class Parent:
         with closing(metrics) if metrics else nullcontext():
             server.start()
             await server.stopping.wait()
-            server.drain(self._has_successor())
+            server.drain(bool(self._path and self._path.has_successor))
             await linger(lambda: server.core.workers.hellos, 2 * DRAIN_S)
             server.close()
         if refusal := server.core.links.refusal:
             raise refusal
-
-    def _has_successor(self) -> bool:
-        """Whether another relay has taken over the socket's path, and still listens there."""
-        with suppress(OSError):
-            return bool(self._path and os.stat(self._path).st_ino != self._inode and is_served(self._path))
-        return False
 
     def _wait(self) -> None:
         """Until the next look, unless the child ends first."""

@@ -1,12 +1,10 @@
 """A relay's sockets and timers, around the pure core. Many can share one event loop."""
 
 import asyncio
-import errno
 import logging
 import os
 import socket
 import ssl
-import stat
 from collections.abc import Callable
 from contextlib import suppress
 from math import inf
@@ -20,6 +18,7 @@ from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailabl
 from tallyhouse.relay._trays import Trays
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
+from tallyhouse.relay.socket_path import listen_unix
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
@@ -278,24 +277,6 @@ def listen_for_workers(where: str, has_tls: bool = False, take_over: bool = Fals
     if port and take_over:
         raise Invalid("--take-over needs a Unix socket")
     try:
-        return listen_tcp((host, port), shared=False) if port else _listen_unix(host, take_over)
+        return listen_tcp((host, port), shared=False) if port else listen_unix(host, take_over)
     except OSError as error:
         raise Invalid(f"cannot listen on {where}: {os.strerror(error.errno or 0)}") from None
-
-
-def _listen_unix(path: str, take_over: bool) -> socket.socket:
-    """Any user may connect, as to a port, since each must show its own token. The folder says who may not."""
-    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
-        failure = caller.connect_ex(path)
-        is_unwanted = failure == errno.ECONNREFUSED or (take_over and failure in (0, errno.EAGAIN))
-        if is_unwanted and stat.S_ISSOCK(os.lstat(path).st_mode):
-            os.unlink(path)  # a relay that has ended left it, or one that is about to
-    listener = socket.create_server(path, family=socket.AF_UNIX, backlog=4096)
-    os.chmod(path, 0o666)
-    return listener
-
-
-def is_served(path: str) -> bool:
-    """Whether some relay listens on this Unix socket."""
-    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
-        return caller.connect_ex(path) == 0
