@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 
 
 def fork_process(config: NodeConfig, name: str, main: Main) -> int:
-    """The child's pid. The caller has no threads and no event loop, and has SIGTERM and SIGINT blocked."""
+    """The child's pid. The caller has no event loop, no thread but its log's, and its signals blocked."""
     parent = os.getpid()
     gc.freeze()  # the child's collector then leaves the shared pages alone
     if pid := os.fork():
@@ -47,6 +47,7 @@ def fork_process(config: NodeConfig, name: str, main: Main) -> int:
     except* BaseException:
         log.exception("crashed")
     finally:
+        logging.shutdown()
         os._exit(status)
 
 
@@ -63,6 +64,12 @@ def tie_to(parent: int, name: str) -> None:
         raise TallyhouseError("the supervisor died while this process was starting")
 
 
+def keep_one_arena() -> None:
+    """Before any thread starts. malloc_trim leaves the top of a thread's own arena resident."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):  # musl has none
+        mallopt(_M_ARENA_MAX, 1)
+
+
 def _tune() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -72,7 +79,6 @@ def _tune() -> None:
     if mallopt := getattr(libc, "mallopt", None):  # musl has none
         mallopt(_M_MMAP_THRESHOLD, MAP_BYTES)
         mallopt(_M_TRIM_THRESHOLD, 2 * MAP_BYTES)
-        mallopt(_M_ARENA_MAX, 1)  # malloc_trim leaves the top of a thread's own arena resident
     libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # one huge page can take milliseconds
 
 

@@ -131,6 +131,7 @@ class Parent:
         except BaseException:
             log.exception("crashed")
         finally:
+            logging.shutdown()
             os._exit(status)
 
     async def _serve(self) -> None:

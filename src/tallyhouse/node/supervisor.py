@@ -25,7 +25,7 @@ from tallyhouse.node.lock import locked
 from tallyhouse.node.logs import log_as
 from tallyhouse.node.old_view import judge_old_view
 from tallyhouse.node.ports import check_free
-from tallyhouse.node.process import Main
+from tallyhouse.node.process import Main, keep_one_arena
 from tallyhouse.replica import server as replica
 from tallyhouse.storage.folder import MemoryFolder, sync_path
 
@@ -43,6 +43,7 @@ def serve(config: NodeConfig) -> None:
     """Returns once SIGTERM or SIGINT has stopped the node."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
+    keep_one_arena()
     log_as(config.name, "supervisor")
     with locked(config):
         _prepare(config)
