@@ -15,7 +15,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 from tallyhouse.worker import turns
@@ -57,6 +57,7 @@ _CONNECTORS = (
     *("create_server", "create_unix_server", "connect_read_pipe", "connect_write_pipe"),
     *("subprocess_exec", "subprocess_shell"),
 )
+_FIRST_AND_LAST = "connection_made", "connection_lost"
 
 
 def watch(loop: asyncio.AbstractEventLoop) -> None:
@@ -172,13 +173,28 @@ def _connect(
     plain: Callable[..., Any], protocol_factory: Callable[[], object], *args: Any, **options: Any
 ) -> Any:
     def guarded() -> object:
-        protocol = protocol_factory()
-        with suppress(AttributeError):  # it is native, or has slots
-            for name in "connection_made", "connection_lost":
-                setattr(protocol, name, partial(_call_without_exit, getattr(protocol, name)))
+        protocol: Any = protocol_factory()
+        if hasattr(protocol, "__dict__"):
+            for name in _FIRST_AND_LAST:
+                if hasattr(protocol, name):
+                    vars(protocol)[name] = partial(_call_without_exit, getattr(protocol, name))
+        else:
+            with suppress(TypeError, AttributeError):  # it is native
+                protocol.__class__ = _guarded_class(protocol.__class__)
         return protocol
 
     return plain(protocol_factory if thread_calls.get() is None else guarded, *args, **options)
+
+
+@cache
+def _guarded_class(plain: Any) -> type:
+    """For a protocol with slots."""
+
+    def guard(method: Callable[..., object]) -> Callable[..., None]:
+        return lambda *args: _call_without_exit(method, *args)
+
+    methods = {name: guard(getattr(plain, name)) for name in _FIRST_AND_LAST}
+    return type(plain.__name__, (plain,), {"__slots__": (), **methods})
 
 
 def _call_without_exit(callback: Callable[..., object], *args: object) -> None:
