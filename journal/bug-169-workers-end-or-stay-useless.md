@@ -15,7 +15,7 @@ A new forker was not an option. It would be forked from a worker whose threads h
 **Protocols.** asyncio's transports call a protocol through two private methods of the loop, which are now wrapped too. The transport is then aborted, as for any error.
 Without that, an exit in `eof_received` was repeated without end, even under `run()`.
 
-**What is left.** uvloop schedules `connection_made` and `connection_lost` in native code, so an exit there stops its loop. Only a wrapper on every protocol of every library would catch that. As PID 1, a program that calls `os.fork`
+**What is left.** uvloop schedules `connection_made` and `connection_lost` in native code, so each protocol that a handler connects has those two wrapped, through a subclass if it has slots (`tests/worker/test_slotted_protocols.py`). A protocol that is itself native is not. As PID 1, a program that calls `os.fork`
 and leaves the dead child for over 2 s finds it gone.
 
 **Tests.** `tests/worker/test_{children,staying_useful}.py` has one for each row.

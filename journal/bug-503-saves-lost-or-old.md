@@ -1,0 +1,24 @@
+# Bug 503: saved states were lost, or a seat's next worker got an old one
+
+**Found by** an independent model tester of workers and connectors, two of them on leads from a tester of the core.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A drain lost a save and a spend that followed 50 ms of clean-up. | Cancelled handlers got a fixed 20 ms. | A seat is handed back once its code has stopped and its save is confirmed, or as the grace ends. A later note is logged as lost. |
+| A drain of 16 workers lost 400 of 512 last saves of 60 KB. | Saves got 0.4 s, and went 256 KiB to a commit. | A worker's window follows what the cluster confirms, a gateway's is 2 MiB, and saves count as bulk for the leader's pace. Tasks with states are cancelled 30 ms sooner for each. A worker's last write has all that is left. |
+| After a kill, states were up to 6.6 s old. | The same windows. | The same. A worker whose saves still fall behind says so. |
+| A seat that moved after `Retry` got an older state. | RETRYING overtook the save. | It waits for that save's answer, and so does an error. |
+| A worker that returned from a pause had its saves confirmed and dropped. | The higher attempt won for good. | The last save to reach a gateway wins, unless its worker had lost the seat to a later attempt. One that loses is refused. |
+| A seat that waited for a slot kept step 5 of 57. | Its gateway's copy was made once. | The leader sends later saves there, and all of them to a new session. |
+| Resent saves clogged a slow link. | A timer resent what was still on its way, and the window left out replaced saves. | A save is resent only after a probe behind it is answered. |
+
+**Not chosen.** To let the last arrival at the leader win would let a dead worker's save, held up in a lagging gateway, undo its successor's. So a note has its time at the gateway.
+To have gateways report dropped saves would have changed the worker protocol. The probe is a note that every release already refuses at once.
+
+**What is left.** Code that is still cleaning up when the grace ends cannot be waited for. Saves that are made faster than the link or the shard can carry are still more than a second old. The worker logs both.
+
+**Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
+
+**Cost.** Shard format 7 and link protocol 7. Older entries apply by the old rule. A worker with 32 tasks that have states cancels them a second sooner, and never before half of the grace.
+A thread that ignores its cancel holds its seat up to a second longer. An error or retry that follows a save waits for one commit. A gateway may hold 128 MiB of notes for a shard, where it held 32,
+and a flood of saves now takes more of the shard's disk and CPU. The effect on other work is not measured.
