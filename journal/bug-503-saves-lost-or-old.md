@@ -12,6 +12,8 @@
 | A seat that waited for a slot kept step 5 of 57. | Its gateway's copy was made once. | The leader sends later saves there, and all of them to a new session. |
 | Resent saves clogged a slow link. | A timer resent what was still on its way, and the window left out replaced saves. | A save is resent only after a probe behind it is answered. |
 
+**Guessed wrongly.** At first a drain waited for every thread. A stuck one then left a busy host too little of the grace to exit in, so only one that polls `task.cancelled` is waited for.
+
 **Not chosen.** To let the last arrival at the leader win would let a dead worker's save, held up in a lagging gateway, undo its successor's. So a note has its time at the gateway.
 To have gateways report dropped saves would have changed the worker protocol. The probe is a note that every release already refuses at once.
 
@@ -20,5 +22,5 @@ To have gateways report dropped saves would have changed the worker protocol. Th
 **Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
 
 **Cost.** Shard format 7 and link protocol 7. Older entries apply by the old rule. A worker with 32 tasks that have states cancels them a second sooner, and never before half of the grace.
-A thread that ignores its cancel holds its seat up to a second longer. An error or retry that follows a save waits for one commit. A gateway may hold 128 MiB of notes for a shard, where it held 32,
+Code that is slow to clean up holds its seat meanwhile. An error or retry that follows a save waits for one commit. A gateway may hold 128 MiB of notes for a shard, where it held 32,
 and a flood of saves now takes more of the shard's disk and CPU. The effect on other work is not measured.

@@ -1,7 +1,8 @@
 """The end of a worker's tasks, once it has been told to stop. It runs on the hub's thread.
 
 A seat's next worker is dealt whatever state the shard has by then. So a seat is handed back only once its
-task's code has stopped and its last save is confirmed, or else when the time is up.
+task's code has stopped and its last save is confirmed, or else when the time is up. A thread that never
+looks for its cancel has no clean-up to wait for.
 """
 
 import asyncio
@@ -89,7 +90,8 @@ class Drain:
 
     def _is_settled(self, task: Task) -> bool:
         notes = self._core.notes if self._owes_notes else None
-        return not (self._slots.is_running(task) or (notes and notes.has_save(task.ticket)))
+        is_cleaning_up = self._slots.is_running(task) and not task.is_deaf
+        return not (is_cleaning_up or (notes and notes.has_save(task.ticket)))
 
     def _give_up(self, tasks: list[Task]) -> None:
         for task in tasks:

@@ -149,11 +149,11 @@ class Threads:
         while item := self._queue.get():
             task, finish = item
             calls = ThreadCalls()
-            result = (
-                INTERRUPTED
-                if task.cancelled
-                else call_plain(self._handler, partial(self._wait, task, calls), task)
-            )
+            if task.cancelled:
+                result = INTERRUPTED
+            else:
+                task.is_deaf = True
+                result = call_plain(self._handler, partial(self._wait, task, calls), task)
             self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)

@@ -99,6 +99,7 @@ class Task(Struct, gc=False, eq=False):
     host: Host = LocalHost()  # set when it starts
     state: bytes | None = None  # the last that it has saved on this worker
     is_timed_out: bool = False
+    is_deaf: bool = False  # it is on a thread, and has yet to look at `cancelled`
     loading_s: float = 0.0  # for which it has waited for processes to load, which is not its own time
 
     @property
@@ -190,6 +191,7 @@ class Task(Struct, gc=False, eq=False):
     @property
     def cancelled(self) -> bool:
         """Whether the result is no longer wanted. A thread cannot be interrupted, but it can poll this."""
+        self.is_deaf = False
         return self.is_timed_out or (self.outcome != 0 and not self.row)
 
     @property
