@@ -31,7 +31,7 @@ from tallyhouse.node.process import tie_to
 from tallyhouse.relay.core import DRAIN_S
 from tallyhouse.relay.metrics import serve_metrics
 from tallyhouse.relay.server import RelayServer
-from tallyhouse.relay.socket_path import SocketPath
+from tallyhouse.wire.transport.socket_path import SocketPath
 
 LOOK_S = 0.1
 # Looks in a row that find the same turn overdue. A stall of the whole machine counts as one.

@@ -18,9 +18,9 @@ from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailabl
 from tallyhouse.relay._trays import Trays
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
-from tallyhouse.relay.socket_path import listen_unix
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
+from tallyhouse.wire.transport.socket_path import listen_unix
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 from tallyhouse.worker.connecting import Connector
 from tallyhouse.worker.dialer import Moved
