@@ -1,16 +1,13 @@
 """Histories that number the same records differently, as two builds that share a format number can."""
 
 import math
-from unittest.mock import Mock
 
-from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from tallyhouse.replica import server
-from tallyhouse.rounds.replicated.entry import FORMAT, Entry
-from tallyhouse.wire.calls import ReplicaStatus
+from tallyhouse.wire.cuts import with_cut
 from tallyhouse.wire.history import Record
 from tests.replica.archives import everything, in_loop, pairs, records
+from tests.replica.test_healing import FIRST, start
 
 SEALS = records(900)
 
@@ -70,12 +67,31 @@ async def test_a_replay_that_numbers_every_record_afresh_leaves_no_alarm(shard, 
     await shard.run_until(lambda: not a.alarm)
 
 
-def test_a_replica_that_numbers_otherwise_than_its_leader_says_so_once(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(server, "Host", Mock())
-    config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock-1")
-    config.view.return_value = Mock(groups=[["a", "b"], ["a", "b"]])
-    app, status = server.Server(config, 1).app, ReplicaStatus(group=1, member=Mock(), alarm="")
-    app.service.apply(encode(Entry(FORMAT, 0.0, numbering=(7, 7))), 0.0)
-    app.describe(status), app._log_alarm(), app._log_alarm()
-    assert "numbered differently from its leader's" in status.alarm
-    assert caplog.text.count(status.alarm) == 1
+@in_loop
+async def test_an_election_deletes_no_record_that_is_numbered_past_its_cut(shard, _):
+    start(shard, "a", FIRST, SEALS[:10])
+    shard.stop("a")
+    a = shard.start("a")
+    a.follow(with_cut(FIRST, 2, 7), 7)
+    assert await everything(a) == pairs(SEALS[:10])
+    a.add(shifted(SEALS[10:20], -3))
+    assert await everything(a) == pairs(SEALS[:20])
+    assert a.whole and "numbered differently" in a.alarm
+    assert pairs(await a.strays()) == pairs(SEALS[7:10])
+
+
+@in_loop
+async def test_a_history_that_every_peer_numbers_otherwise_is_copied_afresh(shard, _):
+    own = Record(341, b"only here", b"body", math.inf)
+    a = shard.start("a", [*with_expired(SEALS[:300], 40), own])
+    a.skip_to(900)
+    a._peers.leader = "b"
+    shard.start("b", SEALS), shard.start("c", SEALS)
+    await shard.run_until(lambda: a.whole)
+    shard.stop("b"), shard.stop("c")
+    assert await everything(a) == pairs(SEALS)
+    strays = []
+    while a.has_strays:
+        strays += (rows := await a.strays())
+        await a.pass_strays(rows)
+    assert pairs(row for row in strays if row.expires > 0) == pairs([own])

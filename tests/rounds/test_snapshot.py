@@ -7,6 +7,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from tallyhouse.aggregates import Collect
+from tallyhouse.consensus.service import AstrayError
 from tallyhouse.errors import Invalid
 from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated import records
@@ -86,15 +87,16 @@ def test_a_replica_that_numbers_its_records_otherwise_knows_until_it_has_the_lea
     bench = midway()
     bench.follower.restore(bench.follower.snapshot()(), bench.now)
     bench.submit()
-    assert not bench.follower.machine.is_astray
+    assert not bench.follower.is_astray
     bench.follower.machine._store(b"only here", b"", 0.0)
     if not count_differs:
         bench.shard.machine._store(b"only there", b"", 0.0)
-    bench.submit()
-    assert bench.follower.machine.is_astray and not bench.shard.machine.is_astray
+    with pytest.raises(AstrayError):
+        bench.submit()
+    assert bench.follower.is_astray and not bench.shard.is_astray
     bench.follower.restore(bench.shard.snapshot()(), bench.now)
     bench.submit()
-    assert not bench.follower.machine.is_astray
+    assert not bench.follower.is_astray
 
 
 def test_a_newer_format_is_refused_by_name():

@@ -70,6 +70,9 @@ class CatalogService:
     def disown(self, epoch: int, next_epoch: int) -> None:
         """The catalog stores nothing outside its state."""
 
+    def set_aside(self) -> None:
+        """Likewise."""
+
     def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.term = term
 

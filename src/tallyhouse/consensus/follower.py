@@ -19,6 +19,7 @@ class Follower:
         self.entries_at = -math.inf  # when the last came
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
+        self.astray_at = 0  # as in Appended
         self.may_wait = False  # to sync: see reserves.py
         self.incoming: Incoming | None = None
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
@@ -67,10 +68,11 @@ class Follower:
 
     def chunk(self, message: Chunk) -> ChunkReceived | None:
         position = message.position
-        if not self.diverged and self._log.has(position.index, position.term):
+        is_needed = self.diverged or 0 < self.astray_at <= position.index
+        if not is_needed and self._log.has(position.index, position.term):
             self._verify(position.index)
             return None
-        if not self.diverged and position.index <= self._log.commit:
+        if not is_needed and position.index <= self._log.commit:
             return None
         if not self.incoming or self.incoming.key < (message.term, message.transfer):
             self.incoming = self.unfinished = Incoming(message, self.unfinished)
@@ -85,7 +87,8 @@ class Follower:
 
     def _verify(self, index: int) -> None:
         self._verified = max(self._verified, index)
-        if self.incoming and self.incoming.position.index <= self._verified:
+        coming = self.incoming.position.index if self.incoming else math.inf
+        if coming <= self._verified and not 0 < self.astray_at <= coming:
             self.incoming = None
         self.unfinished = self.incoming
 
@@ -101,9 +104,8 @@ class Follower:
         match = self._match
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
-        return Appended(
-            self._term, identity, match, self._sent_at, fit, rewind_to, self.diverged, cramped, is_jammed
-        )
+        troubles = self.diverged, cramped, is_jammed, self.astray_at
+        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, *troubles)
 
     def _extend(self, message: Append) -> None:
         log, index = self._log, message.prev_index

@@ -5,6 +5,7 @@
 - The service is asked for an entry only when its last one is applied, so one is in flight at a time.
 - The membership changes by one seat at a time, after the last change and the term's first entry commit.
 - A successor is told to take over only when it has the whole log, and nothing is proposed meanwhile.
+- A leader whose service may not serve only copies its log, and hands over to the first replica that may.
 """
 
 import math
@@ -80,7 +81,7 @@ class Leader:
         if self._successor or self.membership.unanimous or self._placement.retiring:
             return False
         for peer in replication.peers.values():
-            if peer.sent != log.last or peer.diverged:
+            if peer.sent != log.last or peer.diverged or peer.astray_at:
                 return False
         if log.commit < log.last and replication.asked_at <= self.contact_at:
             return True
@@ -122,7 +123,10 @@ class Leader:
     def step(self, now: float) -> None:
         self._commit(now)
         self._machine.apply(now)
-        if is_new := not self.serving and self._machine.applied >= self._first:
+        if self.serving and not self._machine.may_serve:
+            self.serving = False
+            self._machine.service.follow(now)
+        if is_new := not self.serving and self._machine.may_serve and self._machine.applied >= self._first:
             self.serving = True
             self._machine.service.lead(self._term, now, self._machine.fed_term)
         if now >= self._review_at or self.membership.unanimous or self._placement.retiring:
@@ -162,7 +166,7 @@ class Leader:
         if self._machine.applied < self._log.last or self._successor or self._placement.retiring:
             self._stirred_at = now
         is_still = now - self._stirred_at >= self._tuning.rest_after_s
-        slack_s = self._machine.service.slack_s(now) if is_still else 0.0
+        slack_s = self._machine.service.slack_s(now) if is_still and self.serving else 0.0
         if slack_s != self.replication.slack_s:
             self.replication.set_slack(slack_s, now)
             self._depose_at = max(self._depose_at, now + self._tuning.quorum_s)
@@ -226,7 +230,7 @@ class Leader:
         disk_is_behind = now - self._disk_kept_up_at > self._tuning.disk_stall_s
         if placement.me not in placement.nodes:
             ready = [node for node in ready if node in placement.nodes]
-        elif not (placement.retiring or disk_is_behind):
+        elif self._machine.may_serve and not (placement.retiring or disk_is_behind):
             least = min((peers[n].cramped for n in ready), default=0)
             ready = [n for n in ready if peers[n].cramped == least and least < max(placement.cramped, 1)]
             if not placement.cramped:
@@ -238,8 +242,9 @@ class Leader:
 
     def _transfer(self, successor: str, now: float) -> None:
         peer = self.replication.peers[successor]
+        is_applied = self._machine.applied == self._log.last or self._machine.astray_at
         if now >= self._transfer_ends_at:
             self._successor = None
-        elif not self._successor_told and peer.match == self._machine.applied == self._log.last:
+        elif not self._successor_told and is_applied and peer.match == self._log.last:
             self._successor_told = True
             self._output.sends.append((successor, TakeOver(self._term)))

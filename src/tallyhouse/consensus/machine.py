@@ -5,11 +5,15 @@ from random import Random
 
 from tallyhouse.consensus.disk import Save, Scrub, Snapshot
 from tallyhouse.consensus.log import Log
-from tallyhouse.consensus.service import Service
+from tallyhouse.consensus.service import AstrayError, Service
+from tallyhouse.consensus.transfer import Incoming
 from tallyhouse.consensus.tuning import Tuning
 
 REST_TIMES = 3  # as long as a snapshot took, in which the log may grow
 RESTING_INTERVALS = 8  # to so many
+ASTRAY_ADVICE = (
+    "it answers nothing until it has a peer's state. See 'Replicas that differ' in docs/recovery.md"
+)
 
 
 class Machine:
@@ -21,6 +25,9 @@ class Machine:
         self.snapshot_wanted = False
         self.saving = False
         self.error = ""
+        self.astray_at = 0  # the entry that the service could not take,
+        self.astray_alarm = ""  # and why
+        self.is_held_back = False  # by its owner, from serving as leader
         self.settled_at = -math.inf  # until then a routine snapshot may wait
         self._log = log
         self._tuning = tuning
@@ -31,7 +38,11 @@ class Machine:
 
     @property
     def backlog(self) -> int:
-        return self._log.commit - self.applied
+        return 0 if self.astray_at else self._log.commit - self.applied
+
+    @property
+    def may_serve(self) -> bool:
+        return not (self.astray_at or self.is_held_back)
 
     def apply(self, now: float) -> None:
         if not self.backlog:
@@ -41,14 +52,34 @@ class Machine:
         for entry in self._log.entries(self.applied + 1, last):
             self.applied += 1
             if entry.data is not None:
-                self.service.apply(entry.data, now)
+                try:
+                    self.service.apply(entry.data, now)
+                except AstrayError as error:
+                    self.astray_at, self.applied = self.applied, self.applied - 1
+                    self.astray_alarm = f"it cannot apply entry {self.astray_at}: {error}; {ASTRAY_ADVICE}"
+                    break
                 self.fed_term = entry.term
         self._log.evict(self.applied, self._tuning.memory_bytes)
 
     def restore(self, snapshot: Snapshot, now: float) -> None:
         self.service.restore(snapshot.data, now)
         self.applied = self.snapshot_index = snapshot.position.index
-        self.fed_term = snapshot.position.term
+        self.fed_term, self.astray_at, self.astray_alarm = snapshot.position.term, 0, ""
+
+    def is_mended_by(self, index: int) -> bool:
+        """Whether it is astray, and a snapshot at this index would end that."""
+        return 0 < self.astray_at <= index
+
+    def installing(self, incoming: Incoming) -> Save:
+        """What a state that is astray has stored is set aside first, or a restart would trust it."""
+        mends = self.is_mended_by(incoming.position.index)
+
+        def produce() -> bytes:
+            if mends:
+                self.service.set_aside()
+            return incoming.assemble()
+
+        return Save(incoming.position, produce, gives_back=True)
 
     def may_save(self, now: float) -> bool:
         return not self.saving and now >= self._retry_at
@@ -62,7 +93,7 @@ class Machine:
             self._log.size_bytes(self.snapshot_index, self.applied) / interval_bytes,
         )
         due = purge or self.snapshot_wanted or intervals >= (2 if now < self.settled_at else 1)
-        if not due or not self.may_save(now):
+        if not due or self.astray_at or not self.may_save(now):
             return None
         self._saving_since = now
         return Save(self._log.position(self.applied), self.service.snapshot(), purge)

@@ -165,6 +165,9 @@ class Member:
     def set_slowness(self, slowness: Mapping[str, float]) -> None:
         self._placement.slowness = slowness
 
+    def hold_back(self, is_held_back: bool) -> None:
+        self._machine.is_held_back = is_held_back
+
     def purge(self, now: float) -> None:
         """Soon leave nothing on this disk but the state, and the entries that are yet to be applied."""
         self._purge.request(now)
@@ -238,7 +241,7 @@ class Member:
             commit=self._log.commit,
             applied=self._machine.applied,
             waiting=self._waiting(leader, now),
-            alarm=self._writer.alarm(now) or self._machine.error or damage,
+            alarm=self._writer.alarm(now) or self._machine.astray_alarm or self._machine.error or damage,
             contact_age=now - self._contact_at,
             is_jammed=bool(self._writer.error),
         )
@@ -277,6 +280,10 @@ class Member:
         if self._leader:
             return self._leader.replication.slack_s
         return self._follower.slack_s if self._follower else 0.0
+
+    def term(self) -> int:
+        """Any thread may ask."""
+        return self._term
 
     @property
     def _term(self) -> int:
@@ -317,6 +324,8 @@ class Member:
             return self._election.obstacle or "waiting for an election"
         if self._writer.error:
             return self._writer.error
+        if self._machine.astray_at:
+            return "waiting for the state of a replica that can apply the log"
         if not self._is_voting():
             return f"catching up from {leader} before it votes"
         return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""
@@ -372,7 +381,8 @@ class Member:
     def _reply(self, now: float) -> None:
         if (follower := self._follower) and follower.owes_reply:
             writer, is_near = self._writer, self._machine.backlog <= CAUGHT_UP_ENTRIES
-            fit = is_near and self._may_lead(now) and not writer.state.lost
+            fit = is_near and self._may_lead(now) and self._machine.may_serve and not writer.state.lost
+            follower.astray_at = self._machine.astray_at
             reply = follower.reply(self._identity, fit, self._placement.cramped, bool(writer.error))
             self._output.sends.append((follower.leader, reply))
 
@@ -420,7 +430,7 @@ class Member:
         incoming = self._follower.incoming if self._follower else None
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):
-            save = self._installing = Save(incoming.position, incoming.assemble, gives_back=True)
+            save = self._installing = machine.installing(incoming)
         elif not (save := machine.next_save(self._purge.is_ready(machine.applied), now)):
             return
         machine.saving = True
@@ -447,7 +457,11 @@ class Member:
             log.reset(position)
             self._machine.restore(snapshot, now)
             self._writer.change()  # the mark must cover the snapshot before anyone is told of it
+        elif self._machine.is_mended_by(position.index):  # it keeps the entries that it has acknowledged
+            log.commit = max(log.commit, position.index)
+            self._machine.restore(snapshot, now)
         if follower:
+            follower.astray_at = self._machine.astray_at
             follower.installed(position)
 
     def _take_output(self, is_routine: bool) -> Output:

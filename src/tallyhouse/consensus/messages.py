@@ -48,6 +48,7 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     diverged: bool = False  # a forced recovery dropped entries that it has applied
     cramped: int = 0  # see Placement
     is_jammed: bool = False  # its last write failed
+    astray_at: int = 0  # an entry that its state cannot take, so that it needs a snapshot from there on
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):

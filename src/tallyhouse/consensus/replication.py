@@ -21,6 +21,7 @@ class Peer:
     match: int = 0
     fit: bool = False
     diverged: bool = False
+    astray_at: int = 0
     cramped: int = 0
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
@@ -76,14 +77,16 @@ class Replication:
         if self._tuning.quorum_s < now - peer.heard_at - self.slack_s < self._tuning.sole_grace_s:
             peer.stalled_at = now
         peer.fit, peer.diverged, peer.heard_at, peer.has_reset = reply.fit, reply.diverged, now, False
-        peer.cramped, peer.is_jammed = reply.cramped, reply.is_jammed
+        peer.cramped, peer.is_jammed, peer.astray_at = reply.cramped, reply.is_jammed, reply.astray_at
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
         peer.window_start = max(peer.window_start, peer.match)
         if reply.rewind_to is not None and reply.sent_at >= peer.rewound_at:
             peer.sent = peer.window_start = max(peer.match, min(reply.rewind_to, peer.sent))
             peer.rewound_at = now
-        if peer.outgoing and not peer.diverged:
+        if peer.outgoing and peer.astray_at > peer.outgoing.snapshot.position.index:
+            peer.outgoing = None
+        if peer.outgoing and not (peer.diverged or peer.astray_at):
             reached = min(peer.outgoing.snapshot.position.index, self._log.base)
             if peer.match >= reached:
                 peer.outgoing, peer.sent, peer.window_start = None, peer.match, peer.match
@@ -117,7 +120,7 @@ class Replication:
                 self._output.sends += [(node, chunk) for chunk in peer.outgoing.chunks(now)]
             elif self._needs_snapshot(peer):
                 self._load_snapshot(peer, now)
-            else:
+            if not self._is_past_the_log(peer) and (peer.astray_at or not peer.outgoing):
                 while peer.sent < log.last and (entries := self._next_batch(peer, now)):
                     self._append(node, peer, entries, contact_age, now)
             if now >= peer.beat_at:
@@ -171,10 +174,19 @@ class Replication:
         return self._read is not None and 0 <= index - self._read[0] < len(self._read[1])
 
     def _needs_snapshot(self, peer: Peer) -> bool:
+        can_be_mended = (
+            peer.astray_at > 0 and self._machine.may_serve and peer.astray_at <= self._machine.applied
+        )
+        return self._is_past_the_log(peer) or can_be_mended
+
+    def _is_past_the_log(self, peer: Peer) -> bool:
+        """Whether entries are of no use to it. One that is only astray still stores them."""
         return peer.diverged or peer.sent < self._log.base
 
     def _load_snapshot(self, peer: Peer, now: float) -> None:
-        if not self._loading and not self._machine.snapshot_wanted and self.is_live(peer, now):
+        machine = self._machine
+        machine.snapshot_wanted |= machine.snapshot_index < peer.astray_at <= machine.applied
+        if not self._loading and not machine.snapshot_wanted and self.is_live(peer, now):
             self._loading = Load()
             self._output.jobs.append(self._loading)
 

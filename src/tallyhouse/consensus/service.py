@@ -5,14 +5,23 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from tallyhouse.errors import TallyhouseError
+
 Role = Literal["follower", "candidate", "leader"]
+
+
+class AstrayError(TallyhouseError):
+    """The service's state cannot take a committed entry, so it is not the state that the leader had."""
 
 
 class Service(Protocol):
     """The replicated application. It is pure: every call is handed the time."""
 
     def apply(self, entry: bytes, now: float) -> None:
-        """Take the next committed entry."""
+        """Take the next committed entry.
+
+        After an AstrayError it is given no more, and does not lead, until it has another replica's snapshot.
+        """
 
     def snapshot(self) -> Callable[[], bytes | memoryview]:
         """Capture the state quickly.
@@ -28,6 +37,12 @@ class Service(Protocol):
         """Drop whatever is stored outside the state, as a forced recovery may have undone it.
 
         `epoch` is that of the log that made it. `restore` comes next, with a snapshot from `next_epoch`.
+        """
+
+    def set_aside(self) -> None:
+        """Stop relying on whatever is stored outside a state that is astray, which is about to be replaced.
+
+        It is called on a background thread, where it may block or raise OSError.
         """
 
     def lead(self, term: int, now: float, fed_term: int) -> None:
@@ -70,6 +85,6 @@ class MemberStatus(msgspec.Struct, frozen=True):
     commit: int
     applied: int
     waiting: str  # what it waits for, or the command to run; empty if nothing
-    alarm: str  # trouble with its disk; empty if none
+    alarm: str  # trouble with its disk or its state; empty if none
     contact_age: float  # seconds since it last knew it was in touch with a majority; infinite if never
     is_jammed: bool = False  # its last write to the log failed

@@ -12,8 +12,9 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from queue import SimpleQueue
 from random import Random
+from typing import Protocol, runtime_checkable
 
-from tallyhouse.consensus.disk import Job, Read, Result, Write
+from tallyhouse.consensus.disk import Job, Read, Result, Stored, Write
 from tallyhouse.consensus.member import Member
 from tallyhouse.consensus.messages import Message, Order
 from tallyhouse.consensus.service import MemberStatus, Service
@@ -27,6 +28,12 @@ FAR_TIMER_S = 0.035  # unless it is this far off, when the next entry will most 
 STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
 
 log = logging.getLogger(__name__)
+
+
+@runtime_checkable
+class Reviewer(Protocol):
+    def review_log(self, stored: Stored) -> None:
+        """Look through all that is on disk, before being given any of it."""
 
 
 class Host:
@@ -63,8 +70,10 @@ class Host:
             log.warning("group %d: %s", group, stored.damage)
         elif not stored.proven and not founders:
             log.info("group %d: the disk may be new or old, so it votes once its peers confirm it", group)
+        if isinstance(service, Reviewer):
+            service.review_log(stored)
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
-        self.stalls = self._member.stalls
+        self.stalls, self.term = self._member.stalls, self._member.term
         # The member has at most one job of each kind in flight, which bounds these queues.
         self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
         self._appender = Appender()
@@ -119,6 +128,11 @@ class Host:
     def set_slowness(self, slowness: Mapping[str, float]) -> None:
         """Replicas on these nodes stand for election after the others."""
         self._member.set_slowness(slowness)
+
+    def hold_back(self, is_held_back: bool) -> None:
+        """While it is, its service does not lead."""
+        self._member.hold_back(is_held_back)
+        self.poke()
 
     def purge(self, now: float) -> None:
         """Soon take the entries that have been applied off the disk."""

@@ -3,21 +3,25 @@
 import logging
 import math
 import time
-from collections.abc import Callable
-
-from msgspec.msgpack import encode
+from collections.abc import Callable, Iterator, Sequence, Set
+from contextlib import contextmanager
 
 from tallyhouse.consensus.ballot import epoch
+from tallyhouse.consensus.disk import Stored
+from tallyhouse.consensus.machine import ASTRAY_ADVICE
+from tallyhouse.consensus.service import AstrayError
+from tallyhouse.errors import NotLeader
 from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.replica.starvation import burden_s
+from tallyhouse.rounds import regrouping
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
-from tallyhouse.wire.history import Record
+from tallyhouse.wire.history import Record, one_by_one
 
 REST_TIMES = 5  # as long as a piece of a snapshot took, so that it slows the loop by a sixth at most
 LONGEST_REST_S = 0.06
@@ -38,11 +42,35 @@ class StoredShard(Shard):
     archive: Archive
     recent: RecentSeals
     needs_purge = False
+    reinstating: Sequence[Record] = ()  # for the next entry, if their keys are `unchanged`
+    unchanged: Set[bytes] = frozenset()  # keys that are being looked up, less those that were stored since
+    _mends = 0
     _rested_at = 0.0  # in the CPU time of the snapshots' thread
     _followed: Cuts | None = None  # as the archive was last told
     _coming_term: int | None = None
     _origin: Origin | None = None  # for the coming term's cut
     _disowned: tuple[int, int] | None = None  # the history's epoch, and that of the snapshot that follows
+
+    def review_log(self, stored: Stored) -> None:
+        entries = [entry.data for entry in stored.entries if entry.data is not None]
+        self.review = regrouping.review(stored.snapshot.data if stored.snapshot else None, entries)
+
+    @contextmanager
+    def while_sound(self) -> Iterator[None]:
+        """Refuses a call if the state is astray at any time before its reply or its error."""
+        mends = self._mends
+        try:
+            self._refuse_if(self.is_astray)
+            yield
+        except Exception:
+            self._refuse_if(self.is_astray or self._mends != mends)
+            raise
+        self._refuse_if(self.is_astray or self._mends != mends)
+
+    @staticmethod
+    def _refuse_if(is_astray: bool) -> None:
+        if is_astray:
+            raise NotLeader("this replica's state differs from its shard's")
 
     def snapshot(self) -> Callable[[], memoryview]:
         self.store()
@@ -60,6 +88,9 @@ class StoredShard(Shard):
 
     def restore(self, data: bytes, now: float) -> None:
         self.store()
+        if self.is_astray:
+            self._mends += 1
+            self.set_aside()  # again, in case it went astray while this snapshot was being saved
         super().restore(data, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         self.recent.clear()
@@ -76,12 +107,17 @@ class StoredShard(Shard):
         super().disown(epoch, next_epoch)
         self._disowned = epoch, next_epoch
 
+    def set_aside(self) -> None:
+        self.archive.set_aside()
+
     def store(self) -> None:
         if self.machine.records or self.machine.cuts is not self._followed:
             self._followed = self.machine.cuts
             self.archive.follow(self.machine.cuts, self.machine.seq)
         if self.machine.records:
             self.needs_purge |= any(each.drops_a_job for each in self.machine.records if type(each) is Record)
+            if self.unchanged:
+                self.unchanged -= {each.key for each in one_by_one(self.machine.records)}
             self.archive.add(self.machine.records)
             self.recent.add(self.machine.records, len(self.machine.open))
             self.machine.records = []
@@ -95,7 +131,7 @@ class StoredShard(Shard):
             super().lead(term, now)
 
     def follow(self, now: float) -> None:
-        self._coming_term = None
+        self._coming_term, self.reinstating = None, ()
         super().follow(now)
 
     def propose(self, now: float) -> bytes | None:
@@ -108,10 +144,21 @@ class StoredShard(Shard):
                 outage,
             )
         clock = max(self.clock.read(now), self.machine.clock)
-        return encode(Entry(FORMAT, clock, outage=outage, term=self._coming_term, origin=self._origin))
+        return self._encoded(Entry(FORMAT, clock, outage=outage, term=self._coming_term, origin=self._origin))
+
+    def _encoded(self, entry: Entry) -> bytes:
+        if self.reinstating:
+            self.store()
+            entry.reinstated = [each for each in self.reinstating if each.key in self.unchanged]
+            self.reinstating = ()
+        return super()._encoded(entry)
 
     def apply(self, entry: bytes, now: float) -> None:
-        super().apply(entry, now)
+        try:
+            super().apply(entry, now)
+        except AstrayError as error:
+            log.exception("the replica cannot apply its log: %s; %s", error, ASTRAY_ADVICE)
+            raise
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         if (term := self._coming_term) is not None:
             self._coming_term = None

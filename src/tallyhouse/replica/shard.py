@@ -7,7 +7,6 @@ import math
 import random
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from time import monotonic, thread_time
 from typing import Any
@@ -21,14 +20,17 @@ from tallyhouse.model.teams import listed_name, sees_job
 from tallyhouse.replica import withdrawn
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.app import App, Replica
+from tallyhouse.replica.clock_check import check_clock
 from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
-from tallyhouse.replica.history.archive import Archive, misnumbered
+from tallyhouse.replica.history import upgrading
+from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
 from tallyhouse.replica.history.exports import Exports
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.replica.history.reads import Reads
 from tallyhouse.replica.history.recent import RecentSeals
+from tallyhouse.replica.history.reinstating import Reinstater
 from tallyhouse.replica.history.unshelving import Unshelver
 from tallyhouse.replica.history.unspooling import Unspooler
 from tallyhouse.replica.intake import Intake
@@ -89,13 +91,12 @@ from tallyhouse.wire.calls import (
     TakeTurn,
 )
 from tallyhouse.wire.clock import ClockEstimate
-from tallyhouse.wire.history import HistoryCall
+from tallyhouse.wire.history import HistoryCall, ReadLineage, Reinstate
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 from tallyhouse.wire.transport.link import Link
 
 CLOCK_S = 0.1
 TELL_S = 1.5 * CLOCK_S  # so that followers are told the time at every other look
-CHECK_CLOCK_S = 1.0
 STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
 TOLD_DELETIONS = 32  # in one status
@@ -106,7 +107,7 @@ log = logging.getLogger(__name__)
 
 class ShardApp(App):
     service: StoredShard
-    calls = ShardCall | HistoryCall | BackupCall
+    calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall
     notices = Routes.notices | Clock | ClockEstimate
 
     def __init__(self, replica: Replica) -> None:
@@ -131,13 +132,14 @@ class ShardApp(App):
             peers,
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
-        self.archive.is_orphan = lambda record: shard.machine.is_orphan(record)
+        self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_astray
         shard.anchor, shard.recent = self._anchor, RecentSeals()
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
         self._sounding = Sounding(replica)
         self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
         self._unspooler = Unspooler(shard, self.archive, self._commit)
+        self._reinstater = Reinstater(shard, self.archive, peers, self._barrier)
         self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
@@ -147,6 +149,7 @@ class ShardApp(App):
         self._starvation, self._strain = Starvation(), Strain()
         self._logged_alarm = ""
         self._doubts_clock = asyncio.Event()
+        self._check_clock = partial(check_clock, replica, shard.clock, self._doubts_clock)
 
     @property
     def leading(self) -> int | None:
@@ -157,7 +160,12 @@ class ShardApp(App):
         return not self._routes.is_probing
 
     async def run(self) -> None:
+        host, peers = self.replica.host, Peers(self.replica)
+        self.archive.heed(host.term)
         async with asyncio.TaskGroup() as tasks:
+            if upgrading.is_due(self.service):
+                host.hold_back(True)
+                tasks.create_task(upgrading.release_once_chosen(host, self.service, peers))
             tasks.create_task(self.archive.run())
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
@@ -165,6 +173,7 @@ class ShardApp(App):
             tasks.create_task(self._unshelver.run())
             tasks.create_task(self._unspooler.run())
             tasks.create_task(self._check_clock())
+            tasks.create_task(self._reinstater.run())
             while True:
                 await next_beat(IDLE_BEAT_S if self.replica.host.slack_s else CLOCK_S)
                 self._survey()
@@ -209,6 +218,7 @@ class ShardApp(App):
         self._sounding.look(monotonic())
         self._unshelver.flush()
         self._unspooler.flush()
+        self._reinstater.flush()
 
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
@@ -221,6 +231,10 @@ class ShardApp(App):
         return await self.answer(link, call)
 
     async def answer(self, link: Link, call: Any) -> Any:
+        with self.service.while_sound():
+            return await self._answer(call)
+
+    async def _answer(self, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
             self._demand.note_call(call.job, self._clock())
         match call:
@@ -299,6 +313,10 @@ class ShardApp(App):
                 return Place(self.service.machine.epoch, self.replica.host.status().applied)
             case ExportInputs() | ExportJobs() | ExportHistory() | ExportIds():
                 return await self._exports.answer(call)
+            case Reinstate():
+                return await self._reinstater.take(call)
+            case ReadLineage():
+                return upgrading.lineage_of(self.service)
             case AbandonGaps():
                 is_late = self.replica.host.status().term > call.term
                 return not is_late and self.archive.healer.abandon_gaps(call.gone)
@@ -306,8 +324,8 @@ class ShardApp(App):
 
     def describe(self, status: ReplicaStatus) -> None:
         machine = self.service.machine
-        status.whole = self.archive.whole
-        status.alarm = status.alarm or self._history_alarm() or self._disk_refusal()
+        status.whole = self.archive.whole and not (self.archive.has_strays or self.service.is_astray)
+        status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
         status.jobs = sum(not job.ended for job in machine.jobs.values())
         status.load = sum(job.load for job in machine.jobs.values())
         status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
@@ -422,11 +440,8 @@ class ShardApp(App):
             )
         return job.info(self.replica.group, job.restored_wait if job.held else blocked or job.restored_wait)
 
-    def _history_alarm(self) -> str:
-        return self.archive.alarm or (misnumbered("its leader's") if self.service.machine.is_astray else "")
-
     def _log_alarm(self) -> None:
-        if (alarm := self._history_alarm()) != self._logged_alarm:
+        if (alarm := self.archive.alarm) != self._logged_alarm:
             self._logged_alarm = alarm
             if alarm:
                 log.error("shard %d: %s", self.replica.group, alarm)
@@ -462,20 +477,6 @@ class ShardApp(App):
         self._anchor.hear_leader(leader.term, now, stood_still, monotonic())
         for link in self._peers():
             link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure, stood_still))
-
-    async def _check_clock(self) -> None:
-        """Either this replica's clock is ahead or the leader's readings are slow. A round trip can tell."""
-        while True:
-            await self._doubts_clock.wait()
-            before, asked_at, offset = self.replica.host.status(), monotonic(), self.service.clock.offset
-            if link := self.replica.mesh.links.get((self.replica.group, before.leader or "")):
-                with suppress(TallyhouseError):
-                    reading = await link.call(ReadClock(), float)
-                    if self.replica.host.status().term == before.term:
-                        self.service.clock.at_most(reading, asked_at)
-            if self.service.clock.offset >= offset:  # it is the readings
-                await asyncio.sleep(CHECK_CLOCK_S)
-            self._doubts_clock.clear()
 
     @property
     def _follows_a_pressed_leader(self) -> bool:

@@ -9,16 +9,19 @@ from operator import attrgetter
 
 from msgspec.msgpack import encode
 
+from tallyhouse.consensus.service import AstrayError
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
+from tallyhouse.rounds import agreement
 from tallyhouse.rounds.abridging import abridged
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.regrouping import Review
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import CheckedSubmit, Entry, NewKeys, decode_entry
+from tallyhouse.rounds.replicated.entry import Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
 
@@ -38,13 +41,14 @@ class Shard:
     ) -> None:
         self.clock = clock
         self.machine = Machine()
+        self.review = Review()  # of the log that it started with
+        self.is_astray = False  # its state could not take an entry, and must answer nothing
         self.leader: Leader | None = None
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
         self.seal_totals: dict[str, SealTotals] = defaultdict(SealTotals)  # likewise, by team
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
-        self._proposed: tuple[bytes, Entry] | None = None  # if applying it is the same as applying a copy
 
     def attach(self, name: Name, now: float) -> None:
         self._gateways[name] = None
@@ -68,11 +72,18 @@ class Shard:
         return self.leader.report(name, report, self.clock.read(now)) or self.leader.wake_at < before
 
     def apply(self, entry: bytes, now: float) -> None:
-        proposed, self._proposed = self._proposed, None
-        decoded = proposed[1] if proposed and proposed[0] == entry else decode_entry(entry)
+        """The leader too applies the logged bytes, and none of the objects that it made them from."""
+        decoded = decode_entry(entry)
         snapshot.check_format(decoded.format)
         self.clock.at_least(decoded.clock, now)
-        answers = self.machine.apply(decoded)
+        try:
+            agreement.check(self.machine, decoded)
+            answers = self.machine.apply(decoded, self.review.splits_of(entry))
+        except MemoryError:  # which says nothing of the state
+            raise
+        except Exception as error:
+            self.is_astray, self.machine.records, self.seals = True, [], []
+            raise AstrayError(str(error) if isinstance(error, AstrayError) else repr(error)) from error
         self._surroundings.marks.prepare(decoded.names, self.machine.names)
         self.seals += self._seals_of(decoded)
         if self.leader:
@@ -112,12 +123,16 @@ class Shard:
     def restore(self, data: bytes, now: float) -> None:
         old, self.machine = self.machine, snapshot.restore(data)
         old.close()
+        self.is_astray = False
         names, self._surroundings.marks = self.machine.names, NameMarks()
         self._surroundings.marks.prepare([*names.older, *names.newer], names)
         self.clock.at_least(self.machine.clock, now)
 
     def disown(self, epoch: int, next_epoch: int) -> None:
         self.machine.records = []
+
+    def set_aside(self) -> None:
+        """It stores nothing outside its state."""
 
     def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.clock.at_least(self.machine.clock, now)
@@ -147,11 +162,11 @@ class Shard:
             entry.term = self.leader.term
         if entry.names:
             entry.names = self.machine.names.news(entry.names, entry.clock)
-        entry.numbering = self.machine.numbering
-        data = encode(abridged(entry, self.machine.open))
-        if not (entry.notes or entry.trails) and set(map(type, entry.commands)) <= {CheckedSubmit, NewKeys}:
-            self._proposed = data, entry
-        return data
+        return self._encoded(entry)
+
+    def _encoded(self, entry: Entry) -> bytes:
+        entry.digest = agreement.digest_of(self.machine)
+        return encode(abridged(entry, self.machine.open))
 
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.

@@ -15,9 +15,11 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from tallyhouse.consensus.ballot import epoch
 from tallyhouse.storage import history_work, spans
 from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
+from tallyhouse.storage.history_strays import Strays
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
 from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Records, Row, Spans, one_by_one
 
@@ -41,7 +43,8 @@ class History:
         self.lacks_room = False  # to salvage the files that were set aside
         self.pending_bytes = 0
         self.damage = ""
-        self._folder, self._owner = folder, owner
+        self.term: Callable[[], int] = lambda: 0  # the highest that its replica has heard of
+        self._folder, self._owner, self._strays = folder, owner, Strays(folder, owner)
         self._cuts = NO_CUTS  # the state machine's, or the file's while the machine replays its way to those
         self._followed = 0  # the machine's last number, as of its cuts
         self._logged = 0  # and as of its records. The log will give any above it.
@@ -107,9 +110,8 @@ class History:
             return spans.without(self._shed, spans.union(self._stored, self._queued))
 
     @property
-    def has_displaced_rows(self) -> bool:
-        """Whether the file has been given two records with one number."""
-        return (file := self._file) is not None and file.has_displaced
+    def has_strays(self) -> bool:
+        return bool(self._strays.asides) or ((file := self._file) is not None and file.has_displaced)
 
     def no_evidence(self) -> HistoryReply:
         with self._lock:
@@ -217,8 +219,36 @@ class History:
             shutil.rmtree(aside)
         self.lacks_room = False
 
+    def strays(self) -> list[Row]:
+        return self._use(lambda file: self._strays.next_rows(file, self._cuts))
+
+    def pass_strays(self, rows: list[Row]) -> None:
+        def step(file: HistoryFile) -> None:
+            self._strays.pass_rows(file, rows)
+            self._commit(file)
+
+        self._use(step)
+
+    def start_afresh(self, with_state: bool) -> None:
+        """Set aside a file whose numbers are not the shard's, and perhaps forget its state machine too."""
+        self._use(self._commit)
+        if not self._is_empty:
+            self.close()
+            self._strays.set_aside()
+            log.warning(
+                "history in %s is copied afresh, and kept meanwhile as %s",
+                self._folder,
+                self._strays.asides[-1],
+            )
+        with self._lock:
+            self._stored = self.doubted = ()
+            if with_state:
+                self._forget_above(0)
+                self._cuts, self._followed = NO_CUTS, 0
+        self._use(self._commit)
+
     def cut_back(self, cuts: Cuts, seq: int) -> None:
-        """Forget the records that these cuts show to be abandoned. The file loses them as it next opens."""
+        """Forget the numbers that these cuts give to other records. The file does so as it next opens."""
         self.close()
         with self._lock:
             self._forget_above(int(min(self.head, agreed(self._cuts, cuts))))
@@ -353,12 +383,21 @@ class History:
                 self._cuts = file.state.cuts
             last = int(min(file.state.head, agreed(self._cuts, file.state.cuts)))
             self.head = max(self.head, last)
-        if last < file.state.head:
+        if last < file.state.head and self._was_recovered_since(file.state.cuts):
             self._cut_off(file, last)
+        elif last < file.state.head:
+            log.error("history in %s is numbered differently after %d, and keeps it all", self._folder, last)
+            history_work.displace_above(file, last)
+            self._commit(file)
         with self._lock:
             self._stored, self.doubted = file.state.held, file.state.doubted
         self._is_empty = not (self._stored or self.doubted)
         return file
+
+    def _was_recovered_since(self, cuts: Cuts) -> bool:
+        """Only that gives records up. It can commit one entry of the old epoch, before its own cut."""
+        own = epoch(cuts[-1].term)
+        return own != epoch(self._cuts[-1].term) or own < epoch(self.term())
 
     def _cut_off(self, file: HistoryFile, last: int) -> None:
         log.warning("history in %s drops its records after %d, which a recovery gave up", self._folder, last)

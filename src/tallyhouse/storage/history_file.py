@@ -307,10 +307,14 @@ class HistoryFile:
     def _make_way(self, keys: dict[int, bytes]) -> None:
         """A row with a newcomer's number and another key is displaced to a negative one, and not lost."""
         for seq, key in self.keys_at(list(keys)).items():
-            if key != keys[seq] and (row := self.load(seq)).key != keys[seq]:
-                self.delete(seq)
-                self.put(replace(row, seq=self._lowest_displaced() - 1))
-                self.has_displaced = True
+            if key != keys[seq] and self.load(seq).key != keys[seq]:
+                self.displace(seq)
+
+    def displace(self, seq: int) -> None:
+        row = self.load(seq)
+        self.delete(seq)
+        self.put(replace(row, seq=self._lowest_displaced() - 1))
+        self.has_displaced = True
 
     def _lowest_displaced(self) -> int:
         return min(self.seqs(-LAST_SEQ, 0, 1), default=0)

@@ -159,6 +159,18 @@ def cut_off(file: HistoryFile, last: int) -> None:
     state.head = last
 
 
+def displace_above(file: HistoryFile, last: int) -> None:
+    """Keep the rows above `last` as strays. If it is interrupted, the head still shows the rest."""
+    state, below = file.state, ((0, last + 1),)
+    state.held, state.doubted = spans.common(state.held, below), spans.common(state.doubted, below)
+    state.unscrubbed = ()
+    while rows := copy(file, ((last + 1, LAST_SEQ),), PAGE_ROWS)[1]:
+        for row in rows:
+            file.displace(row.seq)
+        file.commit()
+    state.head = last
+
+
 def _after(prefix: bytes) -> bytes:
     """The first key past all that have this prefix."""
     stem = prefix.rstrip(b"\xff")

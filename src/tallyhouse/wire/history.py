@@ -85,6 +85,24 @@ class Copy(msgspec.Struct, frozen=True, tag="history.copy"):
 HistoryCall = Lookup | ListKeys | Copy
 
 
+class Reinstate(msgspec.Struct, frozen=True, tag="history.reinstate"):
+    """Asks the leader to log these strays again. Its reply is a number by which they are all stored."""
+
+    records: list[Record]
+    epoch: int
+
+
+class ReadLineage(msgspec.Struct, frozen=True, tag="history.read_lineage"):
+    """Asks a replica for its Lineage: see replica/history/upgrading.py."""
+
+
+class Lineage(msgspec.Struct, frozen=True):
+    clock: float  # of its last entry
+    numbering: tuple[int, int]
+    submitted: int  # by all jobs
+    is_doubtful: bool  # its log shows that a leader numbered records otherwise
+
+
 class HistoryReply(msgspec.Struct, frozen=True, tag="history.reply"):
     """One replica's evidence. It speaks only for `held`, so one that can read nothing sends the defaults.
 

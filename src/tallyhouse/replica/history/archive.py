@@ -9,7 +9,7 @@ import contextlib
 import math
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -78,8 +78,6 @@ class Archive:
         """What an operator should know, or an empty string."""
         if self._write_error:
             return f"history cannot be written: {self._write_error}"
-        if self._history.has_displaced_rows:
-            return misnumbered("the records that it is now given")
         if others := self.healer.numbered_otherwise:
             return misnumbered(f"node {min(others)}'s, so none is copied from there")
         missing = sum(stop - start for start, stop in self._history.gaps())
@@ -92,7 +90,11 @@ class Archive:
             )
         if missing and self._history.damage:
             return f"history was damaged ({self._history.damage}) and is being repaired"
-        return ""
+        return misnumbered("the records that it is now given, and is being mended") if self.has_strays else ""
+
+    @property
+    def has_strays(self) -> bool:
+        return self._history.has_strays
 
     @property
     def is_behind(self) -> bool:
@@ -128,6 +130,14 @@ class Archive:
     def disown(self, last: int) -> None:
         """It blocks, and is for forced recoveries."""
         self._disk.submit(self._history.disown, last).result()
+
+    def set_aside(self) -> None:
+        """It blocks, and is for a state that was astray."""
+        self._disk.submit(self._history.start_afresh, True).result()
+
+    def heed(self, term: Callable[[], int]) -> None:
+        """`term` gives the replica's, to any thread."""
+        self._history.term = term
 
     def close(self) -> None:
         """Let go of the file, once `run` is cancelled. What was not flushed is left to the log's replay."""
@@ -181,8 +191,33 @@ class Archive:
                 found.append((key, body))
         return found
 
+    async def strays(self) -> list[Row]:
+        return await self._on_disk(self._history.strays)
+
+    async def pass_strays(self, rows: list[Row]) -> None:
+        await self._on_disk(self._history.pass_strays, rows)
+
+    async def in_place_of(self, strays: list[Record]) -> list[Record]:
+        """For each, the shard's own record of its key, or else itself. None outlasts an order to drop it."""
+        found: list[Record] = []
+        while some := strays[len(found) :][:LOOKUP_KEYS]:
+            keys, rows = await self._look_up([each.key for each in some], MAX_REPLY_BYTES, False)
+            for stray in some[: len(keys)]:
+                own = rows.get(stray.key, stray)
+                expires = min([own.expires, *(order.expires for order in _orders(rows, own.key))])
+                found.append(Record(0, own.key, own.body, expires))
+        return found
+
     async def get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
         """The bodies of as many of the first keys as one reply holds, and at least one."""
+        keys, rows = await self._look_up(keys, max_bytes, must_exist)
+        now = self.clock()
+        return [_body(rows, key, now) for key in keys]
+
+    async def _look_up(
+        self, keys: list[bytes], max_bytes: int, must_exist: bool
+    ) -> tuple[list[bytes], dict[bytes, Row]]:
+        """The first keys, and the newest rows that bear on them."""
         head = self._history.head
 
         def enough(replies: list[HistoryReply]) -> bool:
@@ -195,7 +230,7 @@ class Archive:
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
         if must_exist:
             await self._repair(replies[0], [rows[key] for key in keys if _body(rows, key, now) is not None])
-        return [_body(rows, key, now) for key in keys]
+        return keys, rows
 
     async def _list(self, start: bytes, end: bytes) -> list[bytes]:
         head = self._history.head
@@ -279,7 +314,7 @@ def _are_many(records: Record | Records) -> bool:
 
 
 def misnumbered(than: str) -> str:
-    return f"history is numbered differently from {than}; see 'Histories that differ' in docs/recovery.md"
+    return f"history is numbered differently from {than}; see 'Replicas that differ' in docs/recovery.md"
 
 
 def _cover(replies: list[HistoryReply], head: int, after: int) -> bool:
@@ -301,5 +336,9 @@ def _body(rows: dict[bytes, Row], key: bytes, now: float) -> bytes | None:
     row = rows.get(key)
     if row is None or row.expires <= now:
         return None
-    orders = filter(None, (rows.get(DROP + key[:length]) for length in range(len(key) + 1)))
-    return None if any(order.seq > row.seq and order.expires <= now for order in orders) else row.body
+    is_dropped = any(order.seq > row.seq and order.expires <= now for order in _orders(rows, key))
+    return None if is_dropped else row.body
+
+
+def _orders(rows: dict[bytes, Row], key: bytes) -> Iterator[Row]:
+    return filter(None, (rows.get(DROP + key[:length]) for length in range(len(key) + 1)))

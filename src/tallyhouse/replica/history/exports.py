@@ -109,6 +109,8 @@ class Exports:
     async def _history(self, call: ExportHistory) -> HistoryPage:
         seq, first = self._shard.machine.seq, call.after + 1
         reply = await self._archive.answer(Copy(((first, LAST_SEQ),)), READ_PATIENCE_S)
+        if self._archive.has_strays:
+            raise Unavailable(f"this replica of shard {call.shard} is mending its history")
         last = reply.held[0][1] - 1 if reply.held and reply.held[0][0] == first else call.after
         head = max(seq, reply.head)
         done = last >= head

@@ -71,8 +71,18 @@ class Healer:
         self._absent = absent
         if salvaged:
             return True
+        if self._is_outvoted:
+            self.numbered_otherwise.clear()
+            await self._on_disk(history.start_afresh, False)
+            return True
         self._replay_if_due()
         return await self._do_without(gaps, replies)
+
+    @property
+    def _is_outvoted(self) -> bool:
+        """Whether its leader and every other peer number their rows otherwise."""
+        others = self.numbered_otherwise
+        return bool(others) and others.issuperset(self._peers.names) and self._peers.leader in others
 
     async def _ask(self, node: str, call: Copy | Lookup) -> HistoryReply | None:
         reply = await self._peers.ask(node, call)

@@ -23,8 +23,12 @@ class Peers:
         """Every other node that should have a replica. The leader is last, as it has the most to do."""
         replica, view = self._replica, self._replica.mesh.view
         holders = view.holders(replica.group) if replica.group < len(view.groups) else []
-        leader = replica.host.status().leader
+        leader = self.leader
         return sorted((node for node in holders if node != replica.config.name), key=lambda n: n == leader)
+
+    @property
+    def leader(self) -> str | None:
+        return self._replica.host.status().leader
 
     @property
     def is_alone(self) -> bool:

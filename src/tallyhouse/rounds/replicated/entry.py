@@ -11,6 +11,7 @@ from tallyhouse.rounds.replicated.records import seal_decoder
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Queued, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
 from tallyhouse.wire.cuts import Origin
+from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import SeatNote, round_key
 
 FORMAT = 7  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
@@ -135,13 +136,15 @@ class Entry(Struct, array_like=True):
     term: int = 0  # in a leader's first entry, which makes a cut before all else: see wire/cuts.py
     origin: Origin | None = None  # of that cut
     reviews: bool = False  # its seals' rounds may retire once late work fills them. Early format 4 lacks it.
-    numbering: tuple[int, int] | None = None  # the leader's before this entry, for replicas to compare
+    numbering: tuple[int, int] | None = None  # in place of `digest`, in formats 5 and 6
     notes: list[SeatNote] = []  # these three are applied before `seals`
     trails: dict[int, Trail] = {}  # news of rounds that keep their values: see trails.py
     widened: list[int] = []  # rounds that get another wave
     derived: dict[int, int] = {}  # by place in `seals`: the checksum of a result that abridging.py left out
     alike_seats: list[tuple[SeatLog | bytes, list[int]]] = []  # more of `seats`, each with its rounds
     alike: dict[int, Alike] = {}  # by place in `seals`
+    digest: int | None = None  # of the leader's state before this entry: see rounds/agreement.py
+    reinstated: list[Record] = []  # stored before all others: see replica/history/reinstating.py
 
     def all_seals(self) -> list[SealRecord]:
         return [*self.seals, *(seal for alike in self.alike.values() for seal in alike.records())]

@@ -12,6 +12,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.consensus.service import AstrayError
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.audit import AuditLog
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
@@ -202,6 +203,8 @@ class Jobs(dict[int, Job]):
         self.unopened_bytes -= sum([len(with_hash(asked).input) for asked in taken])
         if taken and job.closing and not job.has_queued:
             job.state = "closed"
+        if len(taken) < count and job.input is None and self.format > 6:
+            raise AstrayError(f"job {job.id} has no input for a round that its leader opened")
         for _ in range(count - len(taken)):
             standing = job.input or b""
             job.input_hash = job.input_hash or hash_of_input(standing)
@@ -266,6 +269,7 @@ class Jobs(dict[int, Job]):
             job.needs_in_format_2 = job.spec.need.tags
         if self.format > 3:
             _stamp_change(job, call, spec)
+        job.has_had_keep |= self.format > 6 and job.spec.keep is not None
         job.spec = spec
         if call.cancel:
             self._withdraw(job, call, clock, rounds)

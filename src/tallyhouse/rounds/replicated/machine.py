@@ -28,7 +28,7 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.rounds import abridging
+from tallyhouse.rounds import abridging, agreement
 from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
 from tallyhouse.rounds.replicated.bulk import openings, submits, unchosen
 from tallyhouse.rounds.replicated.entry import (
@@ -46,7 +46,7 @@ from tallyhouse.rounds.replicated.entry import (
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.names import Names
-from tallyhouse.rounds.replicated.settling import Settling
+from tallyhouse.rounds.replicated.settling import Settling, Splits
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of, is_filled, new_sheet, rules_of
 from tallyhouse.rounds.replicated.specs import fitted
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
@@ -83,11 +83,11 @@ class Machine:
         self.retiring_runs: dict[int, list[int]] = {}  # the rounds that one of those keys stands for
         self.seq = 0
         self.key_hash = 0  # of the records' keys in their order, from format 5
-        self.is_astray = False  # its records have other numbers than those of the last entry's leader
+        self.trace = 0  # of what its entries have done, from format 7: see rounds/agreement.py
         self.records: list[Record | Records] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
-        self._has_whole_labels = self._has_new_defaults = False
+        self.migrated_to = 0  # the highest format that it has applied, or 0 if its snapshot does not say
         self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash
         self._settling = Settling(self, self._store, self._store_all, self._store_names)
 
@@ -113,25 +113,26 @@ class Machine:
                 survivors.setdefault(ended, {})[job.id] = opened
         return survivors
 
-    def apply(self, entry: Entry) -> list[Answer]:
-        """Returns the answer to each command."""
+    def apply(self, entry: Entry, splits: Splits | None = None) -> list[Answer]:
+        """Returns the answer to each command. `splits` are for an entry from before format 7."""
+        stored_before = len(self.records)
         if entry.clock // SWEEP_S != self.clock // SWEEP_S:
             for job in self.jobs.values():
                 job.stamps.sweep()
         self.clock = entry.clock
         self.jobs.follow_format(entry.format)
         self.settled, self.jobs.stopped, self.just_opened = self.seq, [], []
-        if entry.numbering:
-            self.is_astray = entry.numbering != self.numbering
         if entry.term:
             for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
                 job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
-        if entry.format > 3 and not self._has_whole_labels:
+        if self.migrated_to <= 3 < entry.format:
             self._mend_labels()
-        if entry.format > 4 and not self._has_new_defaults:
+        if self.migrated_to <= 4 < entry.format:
             self.jobs.renew_defaults()
-            self._has_new_defaults = True
+        self.migrated_to = max(self.migrated_to, entry.format)
+        for record in entry.reinstated:
+            self._reinstate(record)
         self._store_names(self.names.tell(entry.names, self.clock))
         if self.jobs.originals:
             sealing = entry.sealed_keys()
@@ -156,7 +157,7 @@ class Machine:
             self._widen(self.open[key])
         if entry.seals:
             abridging.derive(entry, self.open, self.sheets)
-            self._settling.record(entry)
+            self._settling.record(entry, splits)
         if self.jobs.stops:
             cancels.go_on(self.jobs, self.jobs.stops.pop(0))
         for skip in entry.skips:
@@ -171,6 +172,8 @@ class Machine:
             self._shelve(entry.shelved)
         self._retire_due()
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
+        if entry.format > 6:
+            self.trace = agreement.traced(self, answers, self.records[stored_before:])
         return answers
 
     def close(self) -> None:
@@ -210,19 +213,25 @@ class Machine:
             self.open_specs.add(spec, rounds)
 
     def is_orphan(self, record: Record) -> bool:
-        """Whether its job has been deleted and forgotten. A record newer than this state proves nothing.
+        """Whether its job has been deleted and forgotten. A stray or a newer record proves nothing.
 
         Another thread may ask, so the record's age is checked before its job.
         """
         job = records.job_of(record.key)
-        return job is not None and record.seq <= self.seq and job not in self.jobs
+        return job is not None and 0 < record.seq <= self.seq and job not in self.jobs
 
     def _mend_labels(self) -> None:
         """Before format 4, a close or a restore could drop an unsealed round's label. It changes no other."""
         for job in self.jobs.values():
             opened = ((round_.number, round_.asked) for round_ in self.jobs.open_rounds(job))
             job.labels = job.labels_for([*opened, *enumerate(job.queue, job.opened + 1)]) | job.labels
-        self._has_whole_labels = True
+
+    def _reinstate(self, record: Record) -> None:
+        self._store(record.key, record.body, record.expires)
+        if (job := self.jobs.get(records.job_of(record.key) or 0)) and (
+            label := records.label_in(record.key)
+        ):
+            job.note_stored(label)
 
     def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
         round_.seats = seats

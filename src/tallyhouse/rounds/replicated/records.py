@@ -113,6 +113,11 @@ def label_key(job: int, label: bytes) -> bytes:
     return job.to_bytes(4) + label
 
 
+def label_in(key: bytes) -> bytes:
+    """Of a job's record. It is empty unless that is a key's or a request's."""
+    return key[4:] if key[4:5] in (b"k", b"r") else b""
+
+
 def order_key(job: int, label: bytes) -> bytes:
     """Of a key's rounds, once a `replace` has gone back to an earlier input. Later rounds come first."""
     return job.to_bytes(4) + b"o" + label

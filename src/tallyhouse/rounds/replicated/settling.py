@@ -5,6 +5,7 @@ A job can seal thousands of rounds a second, so what its consecutive seals have 
 
 import heapq
 import math
+from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from itertools import count, groupby
 from typing import TYPE_CHECKING
@@ -30,6 +31,7 @@ REVIEW_S = 30.0  # after the seal of a round of such a job, by when its straggle
 LONG_RUN = 4  # of a job's seals in one entry
 
 Sealing = tuple[Round, SealRecord, bytes]  # the last is its contributors
+Splits = tuple[int, ...]  # round keys, in order. Each begins a group, even if its definition is equal.
 
 
 class Settling:
@@ -43,13 +45,15 @@ class Settling:
         self._machine, self._store_names = machine, store_names
         self._store, self._store_all = store, store_all
 
-    def record(self, entry: Entry) -> None:
+    def record(self, entry: Entry, splits: Splits | None) -> None:
         machine = self._machine
         rounds = [machine.open.pop(seal.job_id << 32 | seal.round) for seal in entry.seals]
         sealing = list(zip(rounds, entry.seals, entry.contributors, strict=True))
         long_runs = [self._with_alike(sealing[place], alike) for place, alike in entry.alike.items()]
         others = (each for place, each in enumerate(sealing) if place not in entry.alike)
-        runs = [list(run) for _, run in groupby(others, lambda each: (each[1].job_id, id(each[0].spec)))]
+        runs = [
+            list(run) for _, run in groupby(others, lambda each: _group_of(each[0], entry.format, splits))
+        ]
         if entry.format > 3:
             for long_run in long_runs:
                 self._keep_names(long_run.rounds)
@@ -236,6 +240,13 @@ class Settling:
         if machine.jobs.format == 4 or (machine.jobs.format > 4 and not following.may_settle):
             machine.jobs.originals.keep([following.key])
             following.held_s = following.held_by(seal, machine.clock)
+
+
+def _group_of(round_: Round, version: int, splits: Splits | None) -> tuple[object, ...]:
+    """Before format 7 this went by identity. rounds/regrouping.py finds the splits where that has changed."""
+    if version < 7 and splits is None:
+        return round_.key >> 32, id(round_.spec)
+    return round_.key >> 32, bisect_right(splits or (), round_.key), round_.spec
 
 
 def _are_alike(run: list[Sealing]) -> bool:

@@ -35,6 +35,7 @@ from tallyhouse.rounds.replicated.originals import Original
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
+from tallyhouse.wire.mesh import job_of
 
 PIECE_ROUNDS = 32  # whose cells were compressed together, before format 5
 PIECE_BYTES = 2 * limits.MIB
@@ -87,6 +88,8 @@ class _Live(Struct, array_like=True):
     retiring_runs: dict[int, list[int]] = {}
     stops: list[Stop] = []
     openings: int | None = None  # without it, rounds are stored in the order of opening
+    trace: int = 0
+    migrated_to: int = 0
 
 
 class _Body(Struct, array_like=True):
@@ -206,6 +209,8 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.jobs.still_listed, machine.key_hash = live.still_listed, live.key_hash
     machine.jobs.audit, machine.retiring_runs = AuditLog(live.audit), live.retiring_runs
     machine.settled = live.seq if live.settled is None else live.settled
+    machine.trace, machine.migrated_to = live.trace, live.migrated_to
+    machine.jobs.format = live.migrated_to or version
     machine.jobs.update((job.id, job) for job in jobs)
     for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
         if not at % PIECE_ROUNDS:
@@ -286,6 +291,8 @@ def _without_parts(machine: Machine) -> _Live:
         machine.retiring_runs,
         machine.jobs.stops,
         machine.openings,
+        machine.trace,
+        machine.migrated_to,
     )
 
 
@@ -310,10 +317,20 @@ def _admit_parts(machine: Machine, pieces: list[bytes], specs: list[JobSpec]) ->
             first = whole[0]
             assert first.round
             round_ = replace(Round(*astuple(first.round)), spec=specs[decode(first.round.spec)])
+            if round_.most_seats:
+                round_.spec = _wave_spec(machine.jobs[job_of(round_.key)], round_)
             runs = memoryview(b"".join([each.runs for each in whole]))
             machine.admit(round_, Image(first.others, runs), first.cells)
             whole = []
         whole += [part] if part else []
+
+
+def _wave_spec(job: Job, round_: Round) -> JobSpec:
+    """The very one that the job's next rounds will have in that wave, unless the job has changed."""
+    spec, wave = job.spec, round_.spec.wave or round_.most_seats
+    for seats in range(wave, round_.spec.fanout + wave, wave):
+        spec = spec.with_seats(min(seats, round_.spec.fanout))
+    return spec if spec == round_.spec else round_.spec
 
 
 def _compress(data: bytes) -> bytes:

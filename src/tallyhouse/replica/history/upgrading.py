@@ -1,0 +1,68 @@
+"""Chooses whose state a shard goes on from, at its upgrade to format 7.
+
+Replicas of formats 5 and 6 could come to differ and still serve. The first leader after the upgrade passes
+its own state to any that differs. So none leads until it has compared itself with its peers.
+"""
+
+import asyncio
+import contextlib
+import math
+from time import monotonic
+
+from tallyhouse.errors import TallyhouseError
+from tallyhouse.replica.history.peers import Peers
+from tallyhouse.replica.host import Host
+from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.history import Lineage, ReadLineage
+
+FORMATS = 5, 6
+LOOK_S = 0.1
+ANSWER_S = 1.0
+ABSENT_S = 5.0  # from the first election, for which a peer is waited for while the others do not agree
+BETTER_S = 15.0  # and for which one with a better state is
+
+
+def lineage_of(shard: Shard) -> Lineage:
+    machine = shard.machine
+    submitted = sum(job.submitted for job in machine.jobs.values())
+    return Lineage(machine.clock, machine.numbering, submitted, shard.review.is_doubtful)
+
+
+def is_due(shard: Shard) -> bool:
+    return (shard.review.last_format or shard.machine.jobs.format) in FORMATS
+
+
+async def release_once_chosen(host: Host, shard: Shard, peers: Peers) -> None:
+    elected_at = math.inf
+    while shard.machine.migrated_to <= max(FORMATS) and monotonic() < elected_at + BETTER_S:
+        await asyncio.sleep(LOOK_S)
+        status = host.status()
+        if status.leader and status.applied == status.commit:
+            elected_at = min(elected_at, monotonic())
+            others = await asyncio.gather(*(_ask(peers, node) for node in peers.names))
+            if is_chosen(lineage_of(shard), others, is_patient=monotonic() < elected_at + ABSENT_S):
+                break
+    host.hold_back(False)
+
+
+def is_chosen(own: Lineage, others: list[Lineage | None], is_patient: bool) -> bool:
+    """The best state is one that its log bears out, then one that has lost no input, then the commonest."""
+    heard = [own, *(each for each in others if each and each.clock == own.clock)]
+
+    def rank(lineage: Lineage) -> tuple[bool, int, int]:
+        alike = sum(
+            (each.numbering, each.submitted) == (lineage.numbering, lineage.submitted) for each in heard
+        )
+        return not lineage.is_doubtful, lineage.submitted, alike
+
+    is_clear = len(heard) > len(others) or (not own.is_doubtful and 2 * rank(own)[-1] > 1 + len(others))
+    return rank(own) == max(map(rank, heard)) and (is_clear or not is_patient)
+
+
+async def _ask(peers: Peers, node: str) -> Lineage | None:
+    if link := peers.link(node):
+        with contextlib.suppress(TallyhouseError, TimeoutError):
+            async with asyncio.timeout(ANSWER_S):
+                lineage: Lineage = await link.call(ReadLineage(), Lineage)
+                return lineage
+    return None

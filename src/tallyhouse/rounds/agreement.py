@@ -1,0 +1,52 @@
+"""Shows whether a replica's state is its leader's. Each entry carries the leader's digest from just before.
+
+The digest covers all that has happened since format 7: every record's key and expiry, every command's answer,
+and what each round was opened on. A replica that differs finds out at the next entry, before any result of
+a round that it opened wrongly can count.
+"""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from msgspec.msgpack import encode
+from xxhash import xxh3_64_intdigest
+
+from tallyhouse.consensus.service import AstrayError
+from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.history import Record, Records
+
+if TYPE_CHECKING:
+    from tallyhouse.rounds.replicated.machine import Answer, Machine
+
+
+def digest_of(machine: "Machine") -> int:
+    counts = len(machine.jobs), len(machine.open), len(machine.rounds)
+    return xxh3_64_intdigest(encode((machine.numbering, counts)), machine.trace)
+
+
+def check(machine: "Machine", entry: Entry) -> None:
+    if entry.format > 6 and entry.digest not in (None, digest_of(machine)):
+        raise AstrayError("its state differs from its leader's")
+
+
+def traced(machine: "Machine", answers: list["Answer"], stored: Sequence[Record | Records]) -> int:
+    """Its `trace`, with what an entry has just done."""
+    opened = [(round_.key, round_.question) for round_ in machine.just_opened]
+    done = (
+        opened,
+        list(map(_gist, answers)),
+        [float(each.expires) for each in stored],
+        machine.jobs.held.total,
+    )
+    return xxh3_64_intdigest(encode(done), machine.trace)
+
+
+def _gist(answer: "Answer") -> object:
+    if isinstance(answer, int):
+        return answer
+    if isinstance(answer, list):
+        return list(map(_gist, answer))
+    if isinstance(answer, Job):
+        return answer.id, answer.state, answer.submitted, answer.sealed
+    return type(answer).__name__
