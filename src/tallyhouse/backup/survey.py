@@ -25,7 +25,7 @@ class Contents:
 
     head: file.Head
     machines: dict[int, Machine] = field(default_factory=dict)  # by shard
-    seals: Counter[int] = field(default_factory=Counter)  # of each job, in the history
+    seals: dict[int, bytearray] = field(default_factory=dict)  # by job and round: 1 if it is in the history
 
     @property
     def jobs(self) -> list[tuple[int, Job]]:
@@ -33,12 +33,13 @@ class Contents:
 
     @property
     def holes(self) -> list[str]:
-        """Of jobs with no `keep`. One that they had for a time, or a forced recovery, can explain them."""
-        return [
-            f"job {job.name!r} lacks {job.sealed - self.seals[job.id]:,} of its {counted(job.sealed, 'seal')}"
-            for _, job in self.jobs
-            if job.spec.keep is None and job.first_spec.keep is None and self.seals[job.id] < job.sealed
-        ]
+        """Of jobs that are not known to have had a `keep`."""
+        holes = []
+        for _, job in self.jobs:
+            missing = job.sealed - self.seals.get(job.id, b"").count(1, 1, job.sealed + 1)
+            if missing and not (job.spec.keep or job.first_spec.keep or job.has_had_keep):
+                holes.append(f"job {job.name!r} lacks {missing:,} of its {counted(job.sealed, 'seal')}")
+        return holes
 
 
 def survey(path: Path) -> Contents:
@@ -55,7 +56,7 @@ def survey(path: Path) -> Contents:
             _take_jobs(contents.machines[part.shard], part, inputs, blocks)
             wanted[part.shard] = part.seq
         elif isinstance(part, HistoryPage):
-            _count_seals(contents, part)
+            _note_seals(contents, part)
             for record in (each for each in part.records if each.body and records.is_block(each.key)):
                 blocks[records.job_of(record.key)].append(rounds_in(record.body))
             if part.after == copied[part.shard]:
@@ -83,11 +84,10 @@ def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes], blocks
             put_back(job, inputs, blocks[job.id])
 
 
-def _count_seals(contents: Contents, page: HistoryPage) -> None:
-    """Only a page that comes after a job's can have a seal that the job does not count."""
-    jobs = contents.machines[page.shard].jobs
+def _note_seals(contents: Contents, page: HistoryPage) -> None:
     for record in page.records:
         if records.is_seal(record.key):
-            job_id = records.job_of(record.key) or 0
-            is_later = job_id in jobs and (records.round_of(record) or 0) > jobs[job_id].sealed
-            contents.seals[job_id] += not is_later
+            rounds = contents.seals.setdefault(records.job_of(record.key) or 0, bytearray())
+            number = records.round_of(record) or 0
+            rounds.extend(bytes(max(0, number + 1 - len(rounds))))
+            rounds[number] = 1

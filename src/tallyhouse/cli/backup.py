@@ -23,8 +23,11 @@ file_argument = click.argument("path", metavar="FILE", type=click.Path(dir_okay=
 @file_argument
 @click.option("--rate", type=click.FloatRange(0.1), default=32, metavar="MIB", help="A second. Default: 32.")
 @click.option("--check", is_flag=True, help="Check a backup that exists, with no cluster.")
+@click.option(
+    "--allow-missing", is_flag=True, help="Succeed though it lacks seals that are known to be lost."
+)
 @profile_option
-def backup(path: Path, rate: float, check: bool, profile: str | None) -> None:
+def backup(path: Path, rate: float, check: bool, allow_missing: bool, profile: str | None) -> None:
     """Copy a running cluster's jobs, keys, seals and contributor lists into a new FILE.
 
     It needs an admin token. The file holds inputs and results in the clear, and no tokens or secrets.
@@ -34,10 +37,14 @@ def backup(path: Path, rate: float, check: bool, profile: str | None) -> None:
         with connected(profile) as client:
             file.write(path, take.parts(take.paced(client.call, rate * limits.MIB)))
     contents = survey(path)
-    if contents.holes and not contents.head.ends_with_ids:
-        raise Invalid(f"{path} is not whole: {'; '.join(contents.holes)}. `restore` gives all the rest.")
+    if contents.holes and not allow_missing:
+        raise Invalid(
+            f"{path} is not whole: {'; '.join(contents.holes)}. The file is kept, and `restore` gives all "
+            "the rest. If you know that they have expired or were given up, add --allow-missing."
+        )
     _tell_holes(contents)
-    click.echo(f"{path} is whole: {_describe(contents)}, in {path.stat().st_size:,} bytes.")
+    verdict = "has all the rest" if contents.holes else "is whole"
+    click.echo(f"{path} {verdict}: {_describe(contents)}, in {path.stat().st_size:,} bytes.")
 
 
 @click.command()
@@ -90,9 +97,8 @@ def _clean_up_at_signals() -> None:
 
 
 def _tell_holes(contents: Contents) -> None:
-    cause = ", which its cluster no longer had" if contents.head.ends_with_ids else ""
     for hole in contents.holes:
-        click.echo(f"Note: {hole}{cause}.", err=True)
+        click.echo(f"Note: {hole}.", err=True)
 
 
 def _describe(contents: Contents) -> str:
