@@ -50,6 +50,7 @@ async def recover(profile: Profile, through: str | None, without: Sequence[str])
             break
         await asyncio.sleep(LOOK_GAP_S)
     survey.check_refusals(node for order in call.orders for node in order.gone)
+    survey.check_silent_replicas(call.orders, out_of_reach)
     if not call.orders:
         return Outcome([], out_of_reach)
     nodes = list(survey.reached) if through is None else [through]
@@ -108,6 +109,7 @@ class _Survey:
     def __init__(self, profile: Profile, without: Sequence[str]) -> None:
         self.sightings: list[Sighting] = []  # of every look: a replica that answered once is not gone
         self.reached: dict[str, str] = {}  # by node: where it answered
+        self._views: dict[str, View] = {}  # of those nodes
         self._profile, self._tls, self._without = profile, profile.tls(), set(without)
 
     async def look(self) -> None:
@@ -133,6 +135,21 @@ class _Survey:
                 if (why := sighting.obstacles.get(node)) and OTHER_CLUSTER not in why:
                     raise _refusal(node, why)
 
+    def check_silent_replicas(self, orders: Iterable[Order], out_of_reach: list[int]) -> None:
+        """A replica that does not answer, on a node that does, may only be failing to start."""
+        gone = [(order.group, node) for order in orders for node in order.gone]
+        for group, node in [*gone, *itertools.product(out_of_reach, sorted(self._views))]:
+            view = None if node in self._without else self._views.get(node)
+            if (
+                view
+                and group < len(view.groups)
+                and node in view.groups[group]
+                and group not in view.founding
+            ):
+                raise _refusal(
+                    node, f"its replica of group {group} does not answer, and its log should say why"
+                )
+
     async def order(self, node: str, call: Recover) -> list[int]:
         address = self.reached.get(node) or self._profile.nodes[node]
         async with asyncio.timeout(ORDER_S), self._link(node, address) as link:
@@ -143,7 +160,7 @@ class _Survey:
         try:
             async with asyncio.timeout(ANSWER_S), self._link(node, address) as link:
                 self.sightings.append(await link.call(ReadSighting(), Sighting))
-                self.reached[node] = address
+                self.reached[node], self._views[node] = address, self.sightings[-1].view
         except TimeoutError:
             pass
         except TallyhouseError as error:
