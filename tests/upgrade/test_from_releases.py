@@ -28,7 +28,7 @@ WAIT_S = 30
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2"])
+@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa"])
 def release(request):
     return request.param
 
@@ -62,10 +62,16 @@ def set_boot(path, has_rebooted):
 
 @pytest.fixture(params=["rebooted", "same boot"])
 def upgraded(sample, tmp_path, request):
-    """The sample's nodes, started by this release on ports that are free now."""
     root = shutil.copytree(sample / "cluster", tmp_path / "cluster")
+    with started(root, request.param == "rebooted") as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def started(root, has_rebooted):
+    """A sample's nodes, started by this release on ports that are free now."""
     for path in root.glob("*/data/clock-*"):
-        set_boot(path, request.param == "rebooted")
+        set_boot(path, has_rebooted)
     with contextlib.ExitStack() as stack:
         blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in "abc"}
         for path in root.rglob("*.toml"):
