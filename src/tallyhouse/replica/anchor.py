@@ -29,8 +29,11 @@ from typing import NamedTuple
 
 from tallyhouse.cluster.tasks import Beats
 from tallyhouse.config.files import write_file
+from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.clock import ReplicaClock
+from tallyhouse.replica.app import Replica
 from tallyhouse.storage.record import ForeignDataError
+from tallyhouse.wire.calls import ReadClock
 from tallyhouse.wire.clock import ClockEstimate
 
 VERSION = "4"
@@ -41,6 +44,7 @@ SLACK_S = 0.01  # the file is written sooner when the clocks have parted by this
 WRONG_S = 2.0  # a wall clock that moves by more is logged
 IN_TOUCH_S = 5.0  # since a leader's last reading
 LEAST_OUTAGE_S = 0.25  # less is the delay of an estimate on its way
+CHECK_CLOCK_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -194,3 +198,18 @@ def _load(path: Path, owner: str, shift: float) -> Saved:
                     boot, float(clock), float(offset), float(lead), is_current == "True", float(still)
                 )
     return Saved()
+
+
+async def check_clock(replica: Replica, clock: ReplicaClock, is_doubted: asyncio.Event) -> None:
+    """Either a follower's clock is ahead or its leader's readings are slow. A round trip can tell."""
+    while True:
+        await is_doubted.wait()
+        before, asked_at, offset = replica.host.status(), time.monotonic(), clock.offset
+        if link := replica.mesh.links.get((replica.group, before.leader or "")):
+            with contextlib.suppress(TallyhouseError):
+                reading = await link.call(ReadClock(), float)
+                if replica.host.status().term == before.term:
+                    clock.at_most(reading, asked_at)
+        if clock.offset >= offset:  # it is the readings
+            await asyncio.sleep(CHECK_CLOCK_S)
+        is_doubted.clear()

@@ -18,9 +18,8 @@ from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, 
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import listed_name, sees_job
 from tallyhouse.replica import withdrawn
-from tallyhouse.replica.anchor import Anchor
+from tallyhouse.replica.anchor import Anchor, check_clock
 from tallyhouse.replica.app import App, Replica
-from tallyhouse.replica.clock_check import check_clock
 from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.history import upgrading

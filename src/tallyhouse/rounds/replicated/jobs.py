@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.consensus.service import AstrayError
-from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound, Overloaded, Unavailable
+from tallyhouse.errors import Conflict, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.model.audit import AuditLog
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.notes import checked_meta
@@ -25,7 +25,7 @@ from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, 
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
-from tallyhouse.rounds.replicated.specs import changed_spec, check_input
+from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of
 from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
@@ -79,8 +79,8 @@ class Jobs(dict[int, Job]):
             return job
         if len(self) >= limits.JOBS and (self.format < 4 or self._count_undeleted() >= limits.JOBS):
             raise Overloaded(f"the shard holds {limits.JOBS:,} jobs; delete some, or add nodes")
-        self._check_spec(call.spec, call.input)
-        start = clock + _delay(call.start_in)
+        check_spec(call.spec, call.input)
+        start = clock + delay_of(call.start_in)
         job = Job(call.job, call.name, call.spec, call.spec, "running", None, start)
         self._set_standing(job, call.input)
         job.state = "paused" if call.paused else "running"
@@ -250,12 +250,12 @@ class Jobs(dict[int, Job]):
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
-        self._check_spec(spec, standing)
+        check_spec(spec, standing)
         if self.format > 1 and spec.fanout > job.spec.fanout and job.has_queued:
             inputs = bytes(job.spool.largest_bytes), *(queued.input for queued in job.queue)
             check_input(spec, max(inputs, key=len), "a queued input")
         start_in = call.start_in if call.start_at is None else call.start_at - clock
-        start = None if start_in is None else clock + _delay(start_in)
+        start = None if start_in is None else clock + delay_of(start_in)
         had_input = job.has_input
         job.name = call.name or job.name
         self._set_standing(job, standing)
@@ -441,14 +441,6 @@ class Jobs(dict[int, Job]):
             raise Overloaded(f"job {job.name!r} has {len(job.queue):,} inputs queued; wait for some rounds")
         return False
 
-    @staticmethod
-    def _check_spec(spec: JobSpec, standing: bytes | None) -> None:
-        spec.check_aggregate()
-        if standing is not None:
-            if spec.every is None:
-                raise Invalid("a standing input needs `every`; submit inputs one by one instead")
-            check_input(spec, standing)
-
 
 def is_repeat(job: Job, call: ChangeJob) -> bool:
     """Whether it has taken effect, or a later change of its client has."""
@@ -494,9 +486,3 @@ def _wake(job: Job, clock: float, had_input: bool) -> None:
     if job.spec.every and job.next_start < clock and not (job.runs and had_input):
         job.next_start = clock + (job.next_start - clock) % job.spec.every
         job.has_chosen_start = False
-
-
-def _delay(start_in: float) -> float:
-    if not abs(start_in) < 1e9:
-        raise Invalid(f"a start {start_in} seconds from now is out of range")
-    return max(0.0, start_in)

@@ -40,3 +40,17 @@ def check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
     if len(data) > limits.INPUT_BYTES or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
         limits.check_size(what, len(data), limits.INPUT_BYTES)
         limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
+
+
+def check_spec(spec: JobSpec, standing: bytes | None) -> None:
+    spec.check_aggregate()
+    if standing is not None:
+        if spec.every is None:
+            raise Invalid("a standing input needs `every`; submit inputs one by one instead")
+        check_input(spec, standing)
+
+
+def delay_of(start_in: float) -> float:
+    if not abs(start_in) < 1e9:
+        raise Invalid(f"a start {start_in} seconds from now is out of range")
+    return max(0.0, start_in)
