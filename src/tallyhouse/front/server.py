@@ -49,7 +49,8 @@ class Clients(Handler):
         self._held.add(token, 1)
 
     def closed(self, link: Link) -> None:
-        self._held.add(self._links.pop(link), -1)
+        if token := self._links.pop(link, None):
+            self._held.add(token, -1)
         self._following.discard(link)
 
     def receiving(self, link: Link) -> None:
