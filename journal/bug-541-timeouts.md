@@ -10,6 +10,7 @@
 
 A driver that is killed logs nothing, so its rounds run to their deadlines. Logging every timeout at the start would cost each timed step two more entries.
 A job keeps 1,024 such timeouts. A withdrawn input still uses up a period.
+Answering 4,000 inputs that were still in hand takes as long as before: steps with a timeout of 1.5 s took 2.5 to 4.4 s on a crowded host.
 
 **Tests.** `tests/client/test_timeouts.py` and `tests/replica/test_timeouts.py`.
 
