@@ -39,7 +39,7 @@ class Load:
 
     def resize(self, token: Token, old: int, new: int) -> None:
         """Change what one request holds, or refuse."""
-        more = max(0, new - FREE_BYTES) - max(0, old - FREE_BYTES)
+        more = _counted(new) - _counted(old)
         if more > 0 and not self._held.has_room(token, more, HELD_BYTES):
             raise Unavailable("this node holds too many large HTTP requests; try again")
         self._held.add(token, more)
@@ -62,3 +62,8 @@ class Load:
         done = asyncio.get_running_loop().run_in_executor(self._large if is_large else self._usual, work)
         done.add_done_callback(lambda _: turn.release())  # the work goes on even if its request is dropped
         return await asyncio.shield(done)
+
+
+def _counted(size: int) -> int:
+    """A legal reply can be larger than the whole bound. It then goes alone."""
+    return min(max(0, size - FREE_BYTES), HELD_BYTES)
