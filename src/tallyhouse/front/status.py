@@ -9,7 +9,8 @@ from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
-from tallyhouse.model.teams import Viewer, sees_job
+from tallyhouse.model.seal_totals import COUNTERS
+from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import CountLive, Live, NodeStatus, Status
 from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
@@ -25,9 +26,9 @@ async def survey(router: Router, wait_s: float = WAIT_S) -> Survey:
 
 async def read_status(router: Router, viewer: Viewer) -> Status:
     replicas, waiting = await asyncio.gather(survey(router), read_waiting(router, viewer))
-    for status in replicas.values():
-        status.still_listed = status.still_listed if viewer is None else {}
-        status.seals = {team: totals for team, totals in status.seals.items() if sees_job(viewer, team)}
+    if viewer is not None:
+        for status in replicas.values():
+            _confine(status, viewer)
     live = await count_live(router, CountLive(detail=True, group_by=needed_tags(waiting), viewer=viewer))
     pools, live.groups = list_pools(live, waiting), []
     view, config = router.mesh.view, router.mesh.config
@@ -42,6 +43,14 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
         if node.name == config.name and node.state == "unreachable":
             node.state = "recovering"
     return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)
+
+
+def _confine(status: ReplicaStatus, team: str) -> None:
+    """Leaves the replica's health and load, and only this team's rounds."""
+    own = status.seals.get(team)
+    status.still_listed, status.seals = {}, {team: own} if own else {}
+    status.counters = {name: count for name, count in status.counters.items() if name not in COUNTERS}
+    status.counters |= own.counters if own else {}
 
 
 def _withhold_advice(view: View, replicas: Survey, obstacles: dict[str, str]) -> None:

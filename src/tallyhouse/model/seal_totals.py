@@ -13,6 +13,10 @@ from tallyhouse.model.seal import SealRecord
 
 STEPS = 16
 LEAST = 2.0**-14  # smaller numbers count as this, which bounds the buckets
+COUNTERS = (
+    *("seals_complete", "seals_partial", "seals_short", "results_fresh", "results_late"),
+    *("seal_seconds", "skipped_starts", "overdue_seals"),
+)  # of a replica's, those that tell of rounds
 
 Histogram = dict[int, int]
 
@@ -22,6 +26,7 @@ class SealTotals(Struct):
     partial: int = 0
     seconds: Histogram = {}  # from start to seal,
     shares: Histogram = {}  # and that as a share of the deadline
+    counters: dict[str, float] = {}  # its part of those in COUNTERS
 
     def add(self, *seals: SealRecord) -> None:
         for (status, elapsed, deadline), alike in groupby(seals, attrgetter("status", "elapsed", "deadline")):

@@ -97,22 +97,28 @@ class Shard:
         return entry.all_seals()
 
     def _count_alike(self, like: SealRecord, elapsed: list[float]) -> None:
-        self.counters[f"seals_{like.status}"] += len(elapsed)
-        self.counters["results_fresh"] += like.fresh * len(elapsed)
-        self.counters["seal_seconds"] += sum(elapsed)
-        if job := self.machine.jobs.get(like.job_id):
+        counts = {f"seals_{like.status}": len(elapsed), "results_fresh": like.fresh * len(elapsed)}
+        if totals := self._add_counts(like.job_id, counts | {"seal_seconds": sum(elapsed)}):
             for seconds, count in Counter(elapsed).items():
-                self.seal_totals[job.spec.team].add_time(seconds, like.deadline, count)
+                totals.add_time(seconds, like.deadline, count)
 
     def _count(self, job_id: int, seals: list[SealRecord]) -> None:
-        counters, statuses = self.counters, [seal.status for seal in seals]
-        for status in set(statuses):
-            counters[f"seals_{status}"] += statuses.count(status)
-        for name, field in _SUMS.items():
-            counters[name] += sum(map(field, seals))
-        counters["overdue_seals"] += sum([seal.elapsed > seal.deadline + 1 for seal in seals])
-        if seals and (job := self.machine.jobs.get(job_id)):
-            self.seal_totals[job.spec.team].add(*seals)
+        statuses = [seal.status for seal in seals]
+        counts = {name: sum(map(field, seals)) for name, field in _SUMS.items()}
+        counts |= {f"seals_{status}": statuses.count(status) for status in set(statuses)}
+        counts["overdue_seals"] = sum([seal.elapsed > seal.deadline + 1 for seal in seals])
+        if seals and (totals := self._add_counts(job_id, counts)):
+            totals.add(*seals)
+
+    def _add_counts(self, job_id: int, counts: dict[str, float]) -> SealTotals | None:
+        """To the shard's counters, and to those of the job's team, whose totals it returns."""
+        job = self.machine.jobs.get(job_id)
+        totals = self.seal_totals[job.spec.team] if job else None
+        for name, count in counts.items():
+            self.counters[name] += count
+            if totals:
+                totals.counters[name] = totals.counters.get(name, 0) + count
+        return totals
 
     def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine, self.rest)
