@@ -227,7 +227,8 @@ class Intake:
         found = await keys.latest(machine, self._archive, job, [*labels, *requests])
         steps: list[Step] = []
         stamping = []
-        refusals = _Refusals(partial(self._refusal, job), spool_refusal(machine.jobs, self._archive))
+        no_spool = spool_refusal(machine.jobs, self._archive, job.spec.team)
+        refusals = _Refusals(partial(self._refusal, job), no_spool)
         like = CheckedSubmit(calls[0], checked, searched=searched, may_spool=not refusals.of_spool)
         are_new = len(calls) >= MANY_KEYS and not (found or stale) and self._leader() is leader
         if are_new and (batch := self._as_one(job, like, calls, labels, refusals)):

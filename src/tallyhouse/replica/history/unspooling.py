@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Unavailable
 from tallyhouse.model.explaining.progress import Progress
+from tallyhouse.model.teams import has_little
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated.entry import Command, Unspool
 from tallyhouse.rounds.replicated.jobs import Jobs
@@ -34,10 +35,12 @@ LOST = Queued(b"", None, b"", is_withdrawn=True)
 log = logging.getLogger(__name__)
 
 
-def spool_refusal(jobs: Jobs, archive: Archive) -> str:
-    """Why the shard may spool no more, or "". Its rounds need room on the disk to seal."""
+def spool_refusal(jobs: Jobs, archive: Archive, team: str) -> str:
+    """Why the team may spool no more, or "". Its rounds need room on the disk to seal."""
     spools = [jobs[job_id].spool for job_id in jobs.spools.jobs]
-    if (count := sum(map(len, spools))) >= limits.SHARD_SPOOLED_INPUTS:
+    count = sum(map(len, spools))
+    own = sum(len(jobs[job_id].spool) for job_id in jobs.spools.jobs if jobs[job_id].spec.team == team)
+    if count >= limits.SHARD_SPOOLED_INPUTS and not has_little(own, count, limits.SHARD_SPOOLED_INPUTS):
         return f"its shard has {count:,} inputs queued on disk"
     if archive.free_bytes < RESERVE_BYTES + sum(spool.size_bytes for spool in spools):
         return f"its leader has only {archive.free_bytes >> 20:,} MiB of disk free"

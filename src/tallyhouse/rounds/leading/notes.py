@@ -4,6 +4,7 @@ import math
 from collections import Counter, deque
 
 from tallyhouse import limits
+from tallyhouse.model.teams import has_little
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
 from tallyhouse.rounds.replicated.entry import Entry
@@ -27,6 +28,7 @@ class Notes:
         self.waiting: deque[tuple[Session, SeatNote]] = deque()  # each gateway's window bounds it
         self._machine = machine
         self._held: Counter[int] = Counter()  # by job: bytes of states, and of some that have gone since
+        self._of_teams: Counter[str] = Counter()  # likewise
         self._total, self._counted_at = 0, -math.inf
         self._taken: dict[tuple[int, int], Saved] = {}  # for the entry being made, by round and seat
 
@@ -75,17 +77,23 @@ class Notes:
             for key, round_ in self._machine.open.items():
                 for saved in round_.asked.saved.values() if round_.asked.saved else ():
                     self._held[job_of(key)] += len(saved.state) + NOTE_BYTES
-            self._total = self._held.total()
+            self._total, self._of_teams = self._held.total(), Counter()
+            for holder, size in self._held.items():
+                self._of_teams[self._team(holder)] += size
         if fits := self._fits(job, more):
             self._held[job] += more
+            self._of_teams[self._team(job)] += more
             self._total += more
         return fits
 
     def _fits(self, job: int, more: int) -> bool:
-        return (
-            self._held[job] + more <= limits.JOB_STATE_BYTES
-            and self._total + more <= limits.SHARD_STATE_BYTES
+        of_team, total = self._of_teams[self._team(job)] + more, self._total + more
+        return self._held[job] + more <= limits.JOB_STATE_BYTES and (
+            total <= limits.SHARD_STATE_BYTES or has_little(of_team, total, limits.SHARD_STATE_BYTES)
         )
+
+    def _team(self, job: int) -> str:
+        return self._machine.jobs[job].spec.team
 
 
 class Resumes:

@@ -5,22 +5,25 @@ there is a bound for each job, which fits in one page of a backup, and one for t
 
 Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
 what is still free. So backlogs go to disk (see spooling/) while there is still room for a job that holds
-little.
+little. Hundreds of backlogs can use that up too, so each team also has some room that others cannot take.
 
 A job that is short of room **shelves** its open rounds' inputs: they move to history, and no longer count.
 A restore brings them back to the queue, so it **excuses** whatever it finds past the bounds.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 
 from tallyhouse import limits
 from tallyhouse.model.notes import Meta, meta_bytes
+from tallyhouse.model.teams import has_little
 from tallyhouse.rounds.replicated.state import Job, Queued
 
 RECORD_BYTES = 128  # besides the input and its label, of what a backup holds for each
 FORMAT_4_RECORD_BYTES = 512
 LABEL_COPIES = 3  # `meta` counts as many times, since a backup reads a job's all at once
 SMALL_SHARE = 64  # the part of the free bytes that one job may hold on a crowded shard
+TEAM_BYTES = 4 * limits.MIB  # that a team may hold even there, from format 7
 SHELVE_BYTES = 256  # a smaller input takes about as much room as the record of it
 SHELVE_SHARE = 0.25  # of its room, past which a job shelves
 SHELF_S = 60.0  # for which history keeps an input, past the time by which its round should have sealed
@@ -41,7 +44,10 @@ class HeldInputs:
 
     def __init__(self, record_bytes: int = RECORD_BYTES) -> None:
         self.total, self.record_bytes = 0, record_bytes
+        self.spares_teams = False  # see TEAM_BYTES
+        self.teams: dict[int, str] = {}  # by job. The owner enters each before it holds anything.
         self._by_job: dict[int, int] = {}
+        self._by_team: Counter[str] = Counter()
 
     def cost_of(self, data: bytes | None, label: bytes = b"", meta: Meta | None = None) -> int:
         beside = len(label) + meta_bytes(meta) if meta else len(label)
@@ -55,6 +61,7 @@ class HeldInputs:
     def add(self, job_id: int, cost: int) -> None:
         """A negative cost lets go."""
         self.total += cost
+        self._by_team[self.teams.get(job_id, "")] += cost
         if held := self._by_job.get(job_id, 0) + cost:
             self._by_job[job_id] = held
         else:
@@ -64,6 +71,10 @@ class HeldInputs:
         """Why the job may not hold this much more, or an empty string."""
         held, limit = self._by_job.get(job.id, 0), self._limit(self.total + cost)
         if cost <= 0 or held + cost <= limit:
+            return ""
+        of_team = self._by_team[job.spec.team] + cost
+        is_spared = self.spares_teams and of_team <= TEAM_BYTES and held + cost <= limits.JOB_INPUT_BYTES
+        if is_spared and has_little(of_team, self.total + cost, limits.SHARD_INPUT_BYTES):
             return ""
         crowded = "" if limit == limits.JOB_INPUT_BYTES else f" while its shard holds {self.total:,}"
         return (

@@ -82,6 +82,7 @@ class Jobs(dict[int, Job]):
         check_spec(call.spec, call.input)
         start = clock + delay_of(call.start_in)
         job = Job(call.job, call.name, call.spec, call.spec, "running", None, start)
+        self.held.teams[job.id] = job.spec.team
         self._set_standing(job, call.input)
         job.state = "paused" if call.paused else "running"
         job.kept_until = 0.0 if self.format > 3 else math.inf
@@ -216,13 +217,14 @@ class Jobs(dict[int, Job]):
         self.held.add(job_id, -self.held.cost_of_asked(asked))
 
     def follow_format(self, version: int) -> None:
-        self.format = version
+        self.format, self.held.spares_teams = version, version > 6
         if self.held.record_bytes != self._record_bytes:
             self.recount()
 
     def recount(self) -> None:
         """Count the inputs afresh, as for jobs that were read from a snapshot."""
         held = self.held = HeldInputs(self._record_bytes)
+        held.spares_teams, held.teams = self.format > 6, {job.id: job.spec.team for job in self.values()}
         self.unopened_bytes, self.spools.jobs = 0, {job.id for job in self.values() if job.spool}
         for job in self.values():
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)

@@ -479,6 +479,7 @@ class Machine:
             remembered = max(job.retire_at, job.late_until) + records.OUTCOME_MEMORY_S
             self._store(records.drop_key(job.id), b"", remembered)
             del self.jobs[job.id], self.jobs.seats[job.id], self.jobs.unretired[job.id]
+            self.jobs.held.teams.pop(job.id, None)
 
     def _store_names(self, names: list[tuple[int, str, float]]) -> None:
         for worker, name, until in names:
