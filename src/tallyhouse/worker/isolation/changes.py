@@ -85,7 +85,7 @@ class Comparison:
                 changed.append(key)
         for key in dict.fromkeys(each if isinstance(each, str) else ITEMS for each in changed):
             new = (items_of(holder),) if key == ITEMS else (parts[key],) if key in parts else GONE
-            if _keys(unsteady, key) in ([], [ORDER]) and not _has_address(new):
+            if _keys(unsteady, key) in ([], [ORDER]) and not has_address(new):
                 self.changes.append(Change(path, key, new))
             elif key == ITEMS and isinstance(holder, dict):
                 names = {each[0] for each in _keys(changed, ITEMS)}
@@ -93,10 +93,10 @@ class Comparison:
                     self.changes.append(Change(path, MORE_ITEMS, (items,)))
 
 
-def _has_address(value: Any, depth: int = 4) -> bool:
+def has_address(value: Any, depth: int = 4) -> bool:
     """As a cache has that goes by `id`. It would mean something else in another process."""
     if type(value) in (tuple, list, set, frozenset, dict):
-        return depth > 0 and any(_has_address(each, depth - 1) for each in value)
+        return depth > 0 and any(has_address(each, depth - 1) for each in value)
     return type(value) is int and 1 << 46 < value < 1 << 48 and value % 8 == 0
 
 

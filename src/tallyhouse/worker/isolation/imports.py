@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 import traceback
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dis import get_instructions
 from functools import partial
@@ -56,13 +56,19 @@ class Imports:
         if script.__spec__:  # by which `multiprocessing` finds it
             self._script["__spec__"] = ModuleSpec(script.__spec__.name, None)
 
-    def run(self) -> None:
+    def add_sources(self, modules: Mapping[str, ModuleType]) -> None:
+        """Of those that the handler is not known to use."""
+        for name in modules.keys() - self.sources.keys():
+            with suppress(SyntaxError):  # it has been edited
+                self.sources |= _sources_of({name: modules[name]})
+
+    def run(self) -> "Finder":
         sys.modules["__main__"] = sys.modules["__mp_main__"] = self._kept = ModuleType("__main__")
         vars(self._kept).update(self._script)  # kept, so that the exit clears its variables and closes files
         sys.argv = self._argv
-        for setter, *args in cloudpickle.loads(self._settings):
-            setter(*args)
-        sys.meta_path.insert(0, Finder(self.sources))
+        self._apply_settings()
+        folder = os.open(".", os.O_PATH)
+        sys.meta_path.insert(0, finder := Finder(self.sources))
         guard = Guard(self._own)
         if self._own:
             sys.addaudithook(guard.hear)
@@ -77,6 +83,14 @@ class Imports:
         finally:
             if guard.refusal:
                 raise guard.refusal
+        self._apply_settings()  # again, since the program may have changed what an import sets
+        os.fchdir(folder)
+        os.close(folder)
+        return finder
+
+    def _apply_settings(self) -> None:
+        for setter, *args in cloudpickle.loads(self._settings):
+            setter(*args)
 
 
 def explain(error: BaseException) -> str:
@@ -124,16 +138,27 @@ class Finder:
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
+        self.after_import: Callable[[], None] = lambda: None  # once none of these modules is half made
+        self._under_way: list[str] = []
 
     def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
         if fullname not in self._sources:
             return None
-        file, code = self._sources[fullname]
+        finder, (file, code) = self, self._sources[fullname]
 
         class Loader(SourceFileLoader):
             def get_code(self, fullname: str) -> CodeType:
                 compiled: CodeType = marshal.loads(code)
                 return compiled
+
+            def exec_module(self, module: ModuleType) -> None:
+                finder._under_way.append(fullname)
+                try:
+                    super().exec_module(module)
+                    if finder._under_way == [fullname]:
+                        finder.after_import()
+                finally:
+                    finder._under_way.remove(fullname)
 
         return spec_from_file_location(fullname, file, loader=Loader(fullname, file))
 

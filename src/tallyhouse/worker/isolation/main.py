@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import decimal
 import json
 import logging
 import mmap
@@ -9,9 +10,12 @@ import os
 import select
 import threading
 import time
+from collections.abc import Coroutine
 from contextlib import suppress
+from contextvars import copy_context
 from io import BufferedReader, BufferedWriter, FileIO
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 
@@ -19,8 +23,8 @@ from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker import redaction
 from tallyhouse.worker.calls import call_plain
 from tallyhouse.worker.hooks import call_hook
-from tallyhouse.worker.isolation import imports, logs, messages, randomness
-from tallyhouse.worker.isolation.messages import Done, Leave, Loaded, Run
+from tallyhouse.worker.isolation import archives, imports, left_behind, logs, messages, randomness
+from tallyhouse.worker.isolation.messages import Done, KeepsArchive, Leave, Loaded, Run
 from tallyhouse.worker.isolation.open_files import OpenFiles
 from tallyhouse.worker.isolation.parcel import Parcel
 from tallyhouse.worker.launcher import Ends
@@ -62,6 +66,8 @@ class Process:
         self._requests = BufferedReader(private(FileIO(ends.reads, "r", closefd=False)))
         self._runner = asyncio.Runner()
         self._files = OpenFiles()
+        self._at_work = threading.Event()
+        self._rescue: archives.Rescue | None = None
         atexit.register(self._close_files)  # first, so that it runs after the handler's own
         error = self._load(ends)
         self._worker.send(Loaded(redaction.redact(error).encode(errors="replace").decode()))
@@ -83,6 +89,8 @@ class Process:
             return imports.explain(error)
         logs.follow(self._log_setup, ends.logs)
         randomness.reseed()
+        left_behind.touched.clear()
+        self._context = copy_context()  # of the hooks
         return ""
 
     def _run_hooks(self) -> Result | None:
@@ -92,7 +100,7 @@ class Process:
         """
         while self._hooks:
             try:
-                self._runner.run(call_hook(self._hooks[0]))
+                self._runner.run(call_hook(self._hooks[0]), context=self._context)
             except BaseException as error:
                 if _poll(self._requests.fileno(), 0):
                     return of_exception(error)
@@ -102,12 +110,17 @@ class Process:
             if not self._hooks:
                 randomness.reseed()  # they may have seeded generators alike in every process
                 self._save()
+                self._guard_archives()
         return None
 
     def _run(self, run: Run, failure: Result | None) -> None:
         redaction.learn(json.loads(run.secrets))
         task = Task(run.ticket, run.offer, run.starts, host=self._worker, state=run.state)
-        result = failure or call_plain(self._handler, self._runner.run, task)
+        self._at_work.set()
+        result = failure or call_plain(self._handler, self._wait, task)
+        self._at_work.clear()
+        if left_behind.touched:
+            result = of_exception(left_behind.touched.pop())
         if result[0] == ERROR and result[2] and b"Bad file descriptor" in result[2]:
             result = of_text(ERROR, f"{result[2].decode()}\n{_DESCRIPTOR_ADVICE}")
         try:
@@ -115,8 +128,21 @@ class Process:
         except OSError as error:
             result = of_text(ERROR, f"what the handler wrote to a file could not be saved: {error}")
         flush_output()
+        self._guard_archives()
         resident_pages = int(Path("/proc/self/statm").read_bytes().split()[1])
         self._worker.send(Done(result, resident_pages * mmap.PAGESIZE))
+
+    def _guard_archives(self) -> None:
+        if self._files.has_archive and not self._rescue:
+            with suppress(RuntimeError):  # the container allows no more threads
+                self._rescue = archives.Rescue(self._requests.fileno(), self._at_work, self._close_files)
+                self._worker.send(KeepsArchive())
+
+    def _wait(self, handling: Coroutine[Any, Any, Result]) -> Result:
+        """Each task has a context of its own, as on the worker's loop."""
+        context = self._context.copy()
+        context.run(lambda: decimal.setcontext(decimal.getcontext().copy()))
+        return self._runner.run(handling, context=context)
 
     def _leave(self, wait_s: float) -> None:
         """The interpreter then ends as usual, unless its wait for threads takes too long."""
@@ -143,6 +169,7 @@ class Process:
         flush_output()
 
     def _close_files(self) -> None:
+        archives.close()
         logging.shutdown()
         self._save()
         self._files.close_compressed()

@@ -28,13 +28,17 @@ class Loaded(Struct, tag=True, array_like=True):
     error: str = ""
 
 
+class KeepsArchive(Struct, tag=True, array_like=True):
+    """From now on, it is to be given a moment before it is killed."""
+
+
 class Done(Struct, tag=True, array_like=True):
     result: Result
     resident_bytes: int
 
 
 decode_request = msgspec.msgpack.Decoder(Run | Leave).decode
-decode_reply = msgspec.msgpack.Decoder(Loaded | Done | TaskNote).decode
+decode_reply = msgspec.msgpack.Decoder(Loaded | KeepsArchive | Done | TaskNote).decode
 
 
 def encode(message: Struct) -> bytes:

@@ -11,6 +11,7 @@ from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
 from tallyhouse.worker.heap import instances
+from tallyhouse.worker.isolation import archives
 from tallyhouse.worker.process import DESCRIPTORS, libc
 
 
@@ -20,6 +21,7 @@ class OpenFiles:
         self._positions: WeakKeyDictionary[Any, int] = WeakKeyDictionary()  # when each was last flushed
         self._count = 0  # of the writers that were open after the last task
         self._descriptors: list[str] = []
+        self.has_archive = False
 
     def flush(self) -> None:
         """A search is costly, so it is made only if a file may have been opened."""
@@ -27,6 +29,7 @@ class OpenFiles:
         writers = list(filter(_is_writer, self._writers))
         if descriptors != self._descriptors or len(writers) < self._count:
             writers = list(filter(_is_writer, instances(_IOBase)))
+            self.has_archive = self.has_archive or bool(archives.find())
         self._writers, self._count, self._descriptors = WeakSet(writers), len(writers), descriptors
         for writer in sorted(writers, key=_is_compressed, reverse=True):  # those write to the others
             with suppress(ValueError):  # another thread has just closed it

@@ -31,7 +31,7 @@ from typing import Any
 
 from tallyhouse.worker.isolation import renewal
 from tallyhouse.worker.isolation.caches import is_data
-from tallyhouse.worker.isolation.pickling import CACHED, module_of
+from tallyhouse.worker.isolation.pickling import CACHED, IMMUTABLE, module_of
 from tallyhouse.worker.isolation.reach import PLAIN
 
 Key = str | tuple[object, int]  # an attribute's name, or an item's key and how many keys look like it
@@ -59,7 +59,6 @@ _THE_PROCESSES = (
     weakref.WeakValueDictionary,
 )
 _UNCOPIED = {"_abc_impl", "_initialized"}  # the last says that native code is ready, as in `torch.cuda`
-_IMMUTABLE = 1 << 8  # a flag that no class has if it is written in Python
 _LONG = 1000  # items or characters, past which plain data is compared by its digest
 
 
@@ -175,7 +174,7 @@ def is_native(kind: type) -> bool:
     bases = (
         each
         for each in kind.__mro__
-        if each.__flags__ & _IMMUTABLE or type(vars(each).get("__new__")) is BuiltinFunctionType
+        if each.__flags__ & IMMUTABLE or type(vars(each).get("__new__")) is BuiltinFunctionType
     )
     return next(bases) not in _OPEN
 
@@ -205,7 +204,7 @@ def put(holder: Any, key: str, new: Any) -> None:
     elif kind is ContextVar:
         if new is not GONE:
             holder.set(*new)
-    elif issubclass(kind, type) or key in _slots(kind):
+    elif issubclass(kind, type) or key in slots_of(kind):
         base = type if issubclass(kind, type) else object
         base.__delattr__(holder, key) if new is GONE else base.__setattr__(holder, key, *new)
     elif new is GONE:
@@ -221,7 +220,7 @@ def _space(holder: Any) -> Any:
     return {}
 
 
-def _slots(kind: type) -> dict[str, Any]:
+def slots_of(kind: type) -> dict[str, Any]:
     spaces = (vars(base) for base in kind.__mro__ if "__slots__" in vars(base) or base is defaultdict)
     return {
         name: each for space in spaces for name, each in space.items() if type(each) is MemberDescriptorType
@@ -231,7 +230,7 @@ def _slots(kind: type) -> dict[str, Any]:
 def _attributes(holder: Any) -> dict[Key, object]:
     """Less those that its class leaves out of a copy, and the special ones that are no methods."""
     kind, found = type(holder), dict(_space(holder))
-    for name, slot in _slots(kind).items():
+    for name, slot in slots_of(kind).items():
         with suppress(AttributeError):
             found[name] = slot.__get__(holder)
     if type(getattr(kind, "__getstate__", None)) is FunctionType:

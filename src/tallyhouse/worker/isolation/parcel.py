@@ -12,9 +12,11 @@ import cloudpickle
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import imports, pickling, setup_calls
+from tallyhouse.worker.isolation import imports, patches, pickling, renewal, setup_calls, views
 from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.changes import Change, Comparison, Holders
+from tallyhouse.worker.isolation.description import Describer
+from tallyhouse.worker.isolation.likeness import Likeness
 from tallyhouse.worker.isolation.pickling import Pickled
 from tallyhouse.worker.isolation.reach import Reach, libraries_named, own_modules, package_of
 from tallyhouse.worker.isolation.rehearsal import rehearse
@@ -24,6 +26,7 @@ from tallyhouse.worker.isolation.variables import Capture, Restore, Unsent
 
 COPIES_BYTES = 2 << 30  # the most that the copies of the program's data may take, over all processes
 _SMALL_BYTES = 1 << 20
+_UNPICKLERS = {"cloudpickle", "dill", "joblib", "pickle", "torch"}
 
 _OWN_CURE = (
     "Make it in the handler, or in a hook with @worker.on_start(per_process=True), so that each process has "
@@ -50,10 +53,29 @@ class Parcel:
                     f"it uses `{name}`, which is {number}, a pipe or device that a hook left open. "
                     "Give that hook per_process=True if the handler uses it, and per_process=False if not"
                 )
-        script = sys.modules["__main__"]
-        spare = _small_variables(script) if reach.looks_up_names else {}
-        roots = [handler, *hooks, *spare.values()]
-        reach = Reach(roots, own) if spare else reach
+        if spare := _spare_variables(reach, own, processes):
+            with suppress(Invalid):  # they are left behind, since it may use none of them
+                return await self._pack(handler, start_hooks, processes, own, reach, spare)
+        return await self._pack(handler, start_hooks, processes, own, reach, {})
+
+    async def _pack(
+        self,
+        handler: Handler,
+        start_hooks: StartHooks,
+        processes: int,
+        own: dict[str, ModuleType],
+        reach: Reach,
+        spare: dict[str, object],
+    ) -> list[str]:
+        script, hooks = sys.modules["__main__"], start_hooks.saying(True)
+        patched, unpatched = patches.find(own)
+        roots = [handler, *hooks, *spare.values(), *(each[-1] for each in patched)]
+        reach = Reach(roots, own) if spare or patched else reach
+        for path, why in unpatched.items():
+            module, _, name = path.rpartition(".")
+            if module in reach.modules and name in reach.names:
+                why.variable = why.variable or path
+                raise _refusal(why)
         once = [*start_hooks.saying(None), *start_hooks.saying(False)]
         libraries = libraries_named(Reach([*roots, *once], own) if once else reach, own)
         if libraries.isdisjoint(reach.packages) and own.keys().isdisjoint(reach.modules):
@@ -71,17 +93,32 @@ class Parcel:
         doubts = setup_calls.check(handler, start_hooks, reach, own, copied, uncopied)
         self._imports = imports.Imports(reach, own, libraries)
         rebound = imports.rebound_variables(self._imports.sources)
-        contents = handler, hooks, spare, list(reach.subclasses.values()), changes, of_libraries(reach)
+        doubts += [f"`{path}`, which holds {each.what}" for path, each in unpatched.items()]
+        settings = [*of_libraries(reach), *setup_calls.readable(start_hooks, reach, own), *patched]
+        contents = handler, hooks, spare, list(reach.subclasses.values()), changes, settings
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
+        arrays = [
+            each for each in views.shared_among(reach.objects.values()) if _is_sent_apart(each, comparison)
+        ]
+        memory = {id(each): views.Memory(number) for number, each in enumerate(arrays)}
         try:
-            self._functions = pickling.dump(contents, {**comparison.paths, **reach.places})
-            self._variables = Capture(reach, own, rebound, comparison.paths).variables()
+            with pickling.noting() as carried:
+                self._functions = pickling.dump(contents, {**comparison.paths, **reach.places, **memory})
+                self._variables = Capture(reach, own, rebound, comparison.paths, memory).variables()
+                self._memory = pickling.dump(arrays)
         except Unsendable as error:
             raise _refusal(error) from None
         finally:
             cloudpickle.unregister_pickle_by_value(script)
-        _check_size(sum(map(_share_arrays, [self._functions, *self._variables.values()])), processes)
+        states = self._functions, self._memory, *self._variables.values()
+        _check_size(sum(map(_share_arrays, states)), processes)
+        describer = Describer(reach, own, {**comparison.paths, **memory}, carried)
+        self._description = describer.describe((handler, *hooks))
+        for node in self._description.nodes:
+            if node.copy:
+                _share_arrays(node.copy.pickled)
         self._names = {name: list(vars(own[name])) for name in self._imports.sources}
+        self._imports.add_sources({name: own[name] for name in own.keys() & self._description.modules})
         self._places = list(reach.places.values())
         return doubts
 
@@ -94,10 +131,19 @@ class Parcel:
         return Comparison(self._compared, one, other)
 
     def open(self) -> tuple[Handler, list[Hook]]:
-        self._imports.run()
+        finder = self._imports.run()
+        with pickling.noting() as restored:
+            roots = self._unpack()
+        likeness = Likeness(self._description, self._restore.find, restored)
+        handler, *hooks = likeness.of_roots(roots)
+        finder.after_import = likeness.mend_modules
+        return handler, hooks
+
+    def _unpack(self) -> tuple[object, ...]:
         libraries = Holders(self._compared)
         try:
-            self._restore = restore = Restore(self._variables, self._places, libraries)
+            memory = pickling.load(self._memory, libraries.find)
+            self._restore = restore = Restore(self._variables, self._places, libraries, memory)
             for name, keys in self._names.items():
                 restore.keep_only(sys.modules[name], keys)
             restore.all()
@@ -110,7 +156,14 @@ class Parcel:
         for setter, *args in settings:
             setter(*args)
         vars(sys.modules["__main__"]).update(spare)
-        return handler, hooks
+        return handler, *hooks
+
+
+def _is_sent_apart(array: object, comparison: Comparison) -> bool:
+    """Not if it is a library's, or mapped memory, which an import may make again."""
+    with suppress(Unsendable):
+        return id(array) not in comparison.paths and not renewal.reduce(array)
+    return False
 
 
 def _sendable(comparison: Comparison, places: Mapping[int, object]) -> tuple[list[Change], dict[str, str]]:
@@ -132,12 +185,23 @@ def _sendable(comparison: Comparison, places: Mapping[int, object]) -> tuple[lis
     return list(filter(is_sent, comparison.changes)), uncopied
 
 
-def _small_variables(script: ModuleType) -> dict[str, object]:
-    """Those that can be sent, for a handler that uses `globals()` or `eval`."""
-    found = {}
-    for name, value in vars(script).copy().items():
+def _spare_variables(reach: Reach, own: dict[str, ModuleType], processes: int) -> dict[str, object]:
+    """Those of the script's that the handler may look up, or that a pickle which it loads may name."""
+    unpickles = bool(reach.packages & _UNPICKLERS and reach.names & {"load", "loads", "Unpickler"})
+
+    def is_wanted(value: object) -> bool:
+        if reach.looks_up_names or not (unpickles and issubclass(type(value), type)):
+            return reach.looks_up_names
+        return own.keys() & Reach([value], own).modules <= reach.modules.keys()
+
+    found, most_bytes = {}, max(_SMALL_BYTES, COPIES_BYTES // 16 // processes)
+    for name, value in vars(sys.modules["__main__"]).copy().items():
         with suppress(Unsendable):
-            if not name.startswith("__") and len(pickling.dump(value, {}).data) <= _SMALL_BYTES:
+            if (
+                not name.startswith("__")
+                and is_wanted(value)
+                and len(pickling.dump(value).data) <= most_bytes
+            ):
                 found[name] = value
     return found
 

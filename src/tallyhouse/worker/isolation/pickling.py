@@ -5,38 +5,47 @@ variables of its own, so that a handler would never see what a hook sets. Here f
 their module.
 """
 
+import abc
 import builtins
 import functools
 import gc
 import inspect
 import io
 import marshal
+import math
 import pickle
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
 from dis import get_instructions
 from importlib import import_module
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
 import msgspec
+import numpy as np
 
-from tallyhouse.worker.isolation import caches, renewal
+from tallyhouse.worker.isolation import caches, renewal, views
 from tallyhouse.worker.isolation.renewal import Unsendable
 
 Place = tuple[str, str]  # a module, and a name in it
+Find = Callable[[Any], object]  # gives the object at a place
 
 UNPICKLABLE = "that cannot be pickled"
+IMMUTABLE = 1 << 8  # a flag that no class has if it is written in Python
 CACHED = type(functools.cache(int))
-_BUILTINS = "builtins"  # the place of their namespace, which a class may hold
+_CONSTANTS = {"builtins": vars(builtins), "math.nan": math.nan, "np.nan": np.nan}  # which no copy equals
+_CONSTANTS_BY_ID = {id(each): name for name, each in _CONSTANTS.items()}
+_GENERATORS = ("random", "_inst"), ("numpy.random.mtrand", "_rand")  # behind `seed`, `choice` and the like
 _SETTINGS_BYTES = 1 << 18
 _ATTRIBUTES = "__defaults__", "__kwdefaults__", "__dict__", "__doc__", "__module__", "__qualname__"
 
 _classes: dict[int, type] = {}  # that this process has made, by the original's id
+_noted: ContextVar[set[int] | None] = ContextVar("noted", default=None)
 
 
 class Pickled(NamedTuple):
@@ -53,25 +62,42 @@ class Pickled(NamedTuple):
 
 def dump(value: object, places: Mapping[int, object] = {}) -> Pickled:
     """An object whose id is in `places` is sent as its place."""
-    pickler = _Pickler(places)
+    pickler = Pickler(places)
     try:
         return pickler.pickled(value)
     except Unsendable as error:
         for name, held in pickler.variables:
             try:
-                _Pickler(places, follows_functions=False).pickled(held)
+                Pickler(places, follows_functions=False).pickled(held)
             except Unsendable as found:
                 found.variable = name
                 raise found from found.__cause__
         raise error
 
 
-def load(pickled: Pickled, find: Callable[[Any], object]) -> Any:
+@contextmanager
+def noting() -> Iterator[set[int]]:
+    """The ids of all that is pickled or unpickled meanwhile."""
+    token = _noted.set(noted := set[int]())
+    try:
+        yield noted
+    finally:
+        _noted.reset(token)
+
+
+def note(objects: Iterable[object]) -> None:
+    if (noted := _noted.get()) is not None:
+        noted.update(map(id, objects))
+
+
+def load(pickled: Pickled, find: Find) -> Any:
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, place: Any) -> object:
-            return builtins.__dict__ if place == _BUILTINS else find(place)
+            return _CONSTANTS[place] if type(place) is str else find(place)
 
-    return Unpickler(io.BytesIO(pickled.data), buffers=pickled.buffers).load()
+    value = (unpickler := Unpickler(io.BytesIO(pickled.data), buffers=pickled.buffers)).load()
+    note(unpickler.memo.copy().values())
+    return value
 
 
 def module_of(code: object) -> str:
@@ -120,11 +146,11 @@ class _Call:
         return self._call
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, places: Mapping[int, object], follows_functions: bool = True) -> None:
         self._file, self._buffers = io.BytesIO(), list[Any]()
         super().__init__(self._file, 5, lambda buffer: self._buffers.append(buffer.raw()))
-        self._places = places
+        self._places, self._noted = places, _noted.get()
         self._references: set[object] = set()
         self._renews = False
         self._follows_functions = follows_functions
@@ -142,8 +168,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return Pickled(self._file.getvalue(), self._buffers, self._references, self._renews)
 
     def persistent_id(self, value: object) -> object:
-        if value is builtins.__dict__:
-            return _BUILTINS
+        if self._noted is not None:
+            self._noted.add(id(value))
+        if id(value) in _CONSTANTS_BY_ID:
+            return _CONSTANTS_BY_ID[id(value)]
         if place := self._places.get(id(value)):
             self._references.add(place)
         return place
@@ -153,18 +181,24 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if renewed := renewal.reduce(value):
             self._renews = True
             return renewed
+        if view := views.of_container(value) or views.of_memory(value, self._places):
+            return view
+        if kind is BuiltinFunctionType and type(value.__self__) is ModuleType and _is_patched(value):
+            return getattr, (value.__self__, value.__name__)  # patches are put in last
         if kind is CodeType:  # whole, with the file's name for tracebacks
             return marshal.loads, (marshal.dumps(value),)
         if kind is CellType:
             with suppress(ValueError):  # it is empty
-                return _new_cell, (), [value.cell_contents], None, None, _fill_cell
-            return _new_cell, ()
+                return new_cell, (), [value.cell_contents], None, None, _fill_cell
+            return new_cell, ()
         if kind is FunctionType and not self._is_imported(value):
             return self._reduce_function(value) if self._follows_functions else (int, ())
         if kind is CACHED and not is_found_by_name(value):
             return self._reduce_cached(value)
         if kind is type(msgspec.Struct) and not is_found_by_name(value):  # its copy would have no fields
             return _reduce_struct(value)
+        if module_of(kind) == "typing" and (made := _reduce_hint(value)):
+            return made
         if issubclass(kind, threading.local):
             return _reduce_local(value)
         if kind in weakref.ProxyTypes:  # which would pass for a second copy of its object
@@ -173,15 +207,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (), None, None, iter(list(value.items()))
         if kind is functools.cached_property:  # it has a lock, before Python 3.12
             return kind, (value.func,), {"attrname": value.attrname}
-        if kind is object and (place := _place_of_sentinel(value)):
+        if place := _place_of_singleton(value):
             return getattr, place
-        if _looks_up_missing_names(kind):
-            return object.__new__, (kind,), vars(value), None, None, _fill_object
+        if _looks_up_missing_names(kind) or _has_its_own_maker(kind):
+            return object.__new__, (kind,), [object.__getstate__(value)], None, None, _fill_object
         if not issubclass(kind, type):
             renewal.refuse_handle(value)
         reduced = super().reducer_override(value)
         if issubclass(kind, type) and isinstance(reduced, tuple) and reduced[2:]:  # it is sent whole
-            return _new_class, (id(value), *reduced[:2]), *reduced[2:]
+            if value.__flags__ & IMMUTABLE:
+                raise Unsendable(f"a native class {UNPICKLABLE}")
+            if kind in (type, abc.ABCMeta) and "__slots__" in vars(value):
+                reduced[1][3]["__slots__"] = value.__slots__  # in the body that the class is made from
+            hooked = [each for each in value.__mro__[1:-1] if "__init_subclass__" in vars(each)]
+            muted = [] if any(is_imported(module_of(each)) for each in hooked) else hooked
+            return _new_class, (id(value), *reduced[:2], *muted), *reduced[2:]
         return reduced
 
     def _is_imported(self, function: FunctionType) -> bool:
@@ -196,9 +236,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         entries = list(caches.entries(function))
         held = cached_object(function) if self._follows_functions else []
         with suppress(Unsendable):  # each process makes its own client or model
-            if held and _Pickler(self._places, follows_functions=False).pickled(held).is_small:
+            if held and Pickler(self._places, follows_functions=False).pickled(held).is_small:
                 entries = [((), {}, held[0])]
-        return _new_cached, made, entries or None, None, None, caches.fill
+        return new_cached, made, entries or None, None, None, caches.fill
 
     def _reduce_function(self, function: FunctionType) -> tuple[object, ...]:
         space, used = function.__globals__, globals_of(function)
@@ -216,13 +256,19 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         with suppress(NameError):  # from Python 3.14, they are worked out only now
             attributes["__annotations__"] = function.__annotations__
         made = function.__code__, home, function.__name__, None, function.__closure__
-        return _new_function, made, (used, attributes), None, None, _fill_function
+        return new_function, made, (used, attributes), None, None, _fill_function
 
 
-def _place_of_sentinel(value: object) -> tuple[object, str] | None:
+def _place_of_singleton(value: object) -> tuple[object, str] | None:
     """A client may hold a library's `object()` for a default, and a copy would not be that."""
+    home = module_of(type(value))
+    for module, name in _GENERATORS:
+        if home == module and getattr(sys.modules[module], name) is value:
+            return sys.modules[module], name
+    is_empty = home in sys.stdlib_module_names and not callable(value) and getattr(value, "__dict__", 0) == {}
+    names = list(sys.modules) if type(value) is object else [home] * is_empty
     modules = (
-        each for name, each in sys.modules.copy().items() if type(each) is ModuleType and is_imported(name)
+        sys.modules[name] for name in names if type(sys.modules.get(name)) is ModuleType and is_imported(name)
     )
     return next(
         ((each, key) for each in modules for key, held in vars(each).copy().items() if held is value), None
@@ -234,12 +280,62 @@ def _looks_up_missing_names(kind: Any) -> bool:
     names = (
         {name for base in kind.__mro__[:-1] for name in vars(base)} if hasattr(kind, "__getattr__") else set()
     )
-    special = "__new__", "__slots__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
-    return {"__getattr__", "__dict__"} <= names and names.isdisjoint(special)
+    special = "__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
+    return (
+        "__getattr__" in names
+        and not names.isdisjoint(["__dict__", "__slots__"])
+        and names.isdisjoint(special)
+    )
 
 
-def _fill_object(empty: object, attributes: dict[str, object]) -> None:
-    vars(empty).update(attributes)
+def _has_its_own_maker(kind: Any) -> bool:
+    """Pickle would call its `__new__`, which may want arguments, as that of Jinja's templates does."""
+    if type(kind.__new__) is not FunctionType:
+        return False
+    spaces = [vars(base) for base in kind.__mro__[:-1]]
+    special = (
+        "__slots__",
+        "__reduce__",
+        "__reduce_ex__",
+        "__getstate__",
+        "__setstate__",
+        "__getnewargs__",
+        "__getnewargs_ex__",
+    )
+    wants_arguments = kind.__new__.__code__.co_argcount - len(kind.__new__.__defaults__ or ()) > 1
+    return wants_arguments and all(
+        type(space.get("__new__")) is not BuiltinFunctionType and space.keys().isdisjoint(special)
+        for space in spaces
+    )
+
+
+def _fill_object(empty: object, state: list[Any]) -> None:
+    attributes, slots = state[0] if type(state[0]) is tuple else (state[0], {})
+    if attributes:
+        vars(empty).update(attributes)
+    for name, each in slots.items():
+        object.__setattr__(empty, name, each)
+
+
+def _is_patched(native: Any) -> bool:
+    home = vars(native.__self__)
+    return home.get("__name__") in sys.stdlib_module_names and home.get(native.__name__, native) is not native
+
+
+def _reduce_hint(hint: Any) -> tuple[object, ...] | None:
+    """Pickle would look for these by name in the script."""
+    kind = type(hint)
+    parts = {
+        "ParamSpec": [],
+        "TypeVarTuple": [],
+        "NewType": ["__supertype__"],
+        "TypeAliasType": ["__value__"],
+    }
+    if kind.__name__ not in parts:
+        return None
+    if is_imported(home := module_of(hint)) and vars(sys.modules[home]).get(hint.__name__) is hint:
+        return None
+    return kind, (hint.__name__, *(getattr(hint, name) for name in parts[kind.__name__]))
 
 
 def _reduce_local(value: Any) -> tuple[object, ...]:
@@ -293,7 +389,7 @@ def _namespace(module: str) -> dict[str, Any]:
     return vars(import_module(module))
 
 
-def _new_cell() -> CellType:
+def new_cell() -> CellType:
     return CellType()
 
 
@@ -301,18 +397,30 @@ def _fill_cell(cell: CellType, contents: list[object]) -> None:
     (cell.cell_contents,) = contents
 
 
-def _new_class(original: int, make: Callable[..., type], args: tuple[object, ...]) -> type:
+def _new_class(original: int, make: Callable[..., type], args: tuple[object, ...], *bases: type) -> type:
     """Once. A second, empty one would take its place in a registry that `__init_subclass__` keeps."""
     if original not in _classes:
-        _classes[original] = make(*args)
+        with unheard_by(bases):
+            _classes[original] = make(*args)
     return _classes[original]
 
 
-def _new_cached(function: Any, parameters: dict[str, Any]) -> object:
+@contextmanager
+def unheard_by(bases: Iterable[type]) -> Iterator[None]:
+    """They hear of no new subclass meanwhile. What they did when they heard of the original is copied."""
+    with ExitStack() as muted:
+        for base in bases:
+            if type(hook := vars(base).get("__init_subclass__")) is classmethod:
+                muted.callback(type.__setattr__, base, "__init_subclass__", hook)
+                type.__setattr__(base, "__init_subclass__", classmethod(lambda _: None))
+        yield
+
+
+def new_cached(function: Any, parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
 
 
-def _new_function(*parts: Any) -> FunctionType:
+def new_function(*parts: Any) -> FunctionType:
     parts[1].setdefault("__builtins__", builtins)
     return FunctionType(*parts)
 

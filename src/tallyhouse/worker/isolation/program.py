@@ -12,7 +12,7 @@ from tallyhouse.worker.children import LAST_WORDS_S, Note
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.isolation import logs, messages
 from tallyhouse.worker.isolation.main import Process
-from tallyhouse.worker.isolation.messages import Done, Leave, Loaded, Run
+from tallyhouse.worker.isolation.messages import Done, KeepsArchive, Leave, Loaded, Run
 from tallyhouse.worker.isolation.parcel import Parcel
 from tallyhouse.worker.results import Result, redacted_again
 from tallyhouse.worker.task import Task, TaskNote
@@ -102,7 +102,7 @@ class Messages:
         self._sent = 0  # with the last request, which may be taken back
         self._tasks = 0
         self._is_spent = is_spent
-        self.is_spent = False
+        self.is_spent = self.keeps_archive = False
         self.notes: list[TaskNote] = []
 
     def request(self, task: Task) -> bytes:
@@ -122,9 +122,12 @@ class Messages:
         return message
 
     def hear(self, message: bytes) -> Result | Note | None:
-        reply: Loaded | Done | TaskNote = messages.decode_reply(message)
+        reply: Loaded | KeepsArchive | Done | TaskNote = messages.decode_reply(message)
         if isinstance(reply, TaskNote):
             self.notes.append(reply)
+            return None
+        if isinstance(reply, KeepsArchive):
+            self.keeps_archive = True
             return None
         if isinstance(reply, Loaded):
             if reply.error:

@@ -17,8 +17,21 @@ PLAIN = (str, bytes, int, float, bool, type(None))
 _NO_IDENTITY = (*PLAIN, tuple, frozenset, type, FunctionType, ModuleType, logging.Logger)
 _CODE = type, FunctionType, BuiltinFunctionType
 # The parts of Python's library that keep a program's set-up. The rest, and NumPy, are left to `settings`.
-_KEEPING = {"calendar", "copyreg", "gettext", "mimetypes", "sqlite3", "ssl", "urllib", "xml"}
+_KEEPING = {
+    "calendar",
+    "copyreg",
+    "csv",
+    "gettext",
+    "html",
+    "mimetypes",
+    "sqlite3",
+    "ssl",
+    "string",
+    "urllib",
+    "xml",
+}
 _LOOKUPS = {"eval", "exec", "globals"}
+_SEARCHES = {"unittest", "main"}, {"testmod"}  # calls that look through the script
 _IMPORTS = {"import_module", "__import__", "modules"}
 _BY_NAME = {"LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"}
 _DEAD_ENDS = (*PLAIN, logging.Logger, FrameType, threading.Thread, asyncio.AbstractEventLoop)
@@ -103,7 +116,8 @@ class Reach:
         self._all_places = places_in(
             ((name, key), value) for name, module in own.items() for key, value in vars(module).copy().items()
         )
-        seen: dict[int, object] = {}
+        self.objects: dict[int, object] = {}
+        seen = self.objects
         found = list(roots)
         while found:
             while found:
@@ -131,6 +145,7 @@ class Reach:
             self.modules[place[0]] = self._own[place[0]]
             self.names.add(place[1])
         if issubclass(kind, ModuleType):
+            self.looks_up_names |= value is sys.modules["__main__"]
             if is_imported(name := vars(value).get("__name__")) and sys.modules[name] is value:
                 self.modules[name] = value
                 self.packages.add(package_of(name))
@@ -161,6 +176,7 @@ class Reach:
         self.uses_hash |= "hash" in loaded and function.__name__ != "__hash__"
         if space is vars(sys.modules["__main__"]):
             self.looks_up_names |= not _LOOKUPS.isdisjoint(loaded)
+        self.looks_up_names |= _searches_the_script(function)
         yield self._own.get(space.get("__name__", ""))
         used = globals_of(function)
         self.numbers.update({name: value for name, value in used.items() if type(value) is int})
@@ -185,6 +201,15 @@ class Reach:
             yield from _passed_on(code, function.__globals__)
             beginnings = tuple(_looked_up(code, home))
             yield from (name for name in self._own if name.startswith(beginnings))
+
+
+def _searches_the_script(function: FunctionType) -> bool:
+    home = function.__globals__.get("__name__", "")
+    for code in codes_in(function.__code__):
+        modules = map(sys.modules.get, [*_looked_up(code, home), *{"__main__"}.intersection(code.co_names)])
+        if sys.modules["__main__"] in modules or any(each <= {*code.co_names} for each in _SEARCHES):
+            return True
+    return False
 
 
 def _looked_up(code: CodeType, home: str) -> Iterator[str]:

@@ -1,7 +1,9 @@
 """What pickle cannot copy, but a process can have anew: a lock, a pool, a log that is appended to."""
 
 import asyncio
+import csv
 import ctypes
+import gc
 import io
 import mmap
 import os
@@ -12,6 +14,7 @@ import sys
 import threading
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -21,6 +24,7 @@ from tallyhouse.worker.process import DESCRIPTORS
 OPEN_FILE = "open file"
 HANDLES = {"fd", "fileno", "handle"}
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
+_CSV_WRITER = type(csv.writer(io.StringIO()))
 _QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 _KINDS: list[tuple[Any, str]] = [
     (_QUEUES, "a queue"),
@@ -60,6 +64,10 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
         return kind, (), {name: each for name, each in vars(value).items() if name not in busy}
     if package.startswith("httpcore") and hasattr(kind, "connections"):  # the pool of an httpx client
         return object.__new__, (kind,), vars(value) | {"_connections": [], "_requests": []}
+    if package == "jinja2" and kind.__name__ == "LRUCache":  # whose keys are weak
+        return kind, (value.capacity,)
+    if kind is _CSV_WRITER:
+        return _reduce_writer(value)
     if kind is ssl.SSLContext:
         return _reduce_tls(value)
     if package == "truststore" and issubclass(kind, ssl.SSLContext):  # it only wraps one
@@ -80,7 +88,9 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
 
 def refuse_handle(value: Any) -> None:
     """An object that guards such a number with a lock has a file or a pointer in it."""
-    attributes = object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}
+    attributes: dict[str, object] = {}
+    with suppress(AttributeError):
+        attributes = object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}
     if any(type(each) in _LOCKS for each in attributes.values()):
         for name, each in attributes.items():
             if type(each) is int and each >= 0 and name.lstrip("_") in HANDLES:
@@ -96,6 +106,17 @@ def _reduce_file(file: Any) -> tuple[Any, ...]:
         return _open_log, (path, mode, 0) if mode == "ab" else (path, mode, 1, file.encoding, file.errors)
     what = f"the {OPEN_FILE} {name}" if isinstance(name, str) else f"an {OPEN_FILE}"
     raise Unsendable(what, is_shared=mode in ("r+", "rb+", "r+b"))
+
+
+def _reduce_writer(writer: Any) -> tuple[Any, ...] | None:
+    files = (getattr(each, "__self__", None) for each in gc.get_referents(writer))  # it holds only `write`
+    log = next(
+        (each for each in files if getattr(each, "mode", "") in ("a", "at") or each is sys.stdout), None
+    )
+    options = {
+        name: getattr(writer.dialect, name) for name in dir(writer.dialect) if not name.startswith("_")
+    }
+    return None if log is None else (partial(csv.writer, **options), (log,))
 
 
 def _open_log(*args: Any) -> object:

@@ -4,15 +4,16 @@ import csv
 import decimal
 import locale
 import multiprocessing
+import os
 import socket
 import sys
 import tempfile
-import warnings
 from functools import partial
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 
+from tallyhouse.worker.isolation import warning_filters
 from tallyhouse.worker.isolation.reach import PLAIN, Reach
 
 
@@ -21,15 +22,17 @@ def of_interpreter() -> list[tuple[Any, ...]]:
     return [
         (_set_authkey, bytes(multiprocessing.current_process().authkey)),  # for a manager's proxies
         (_set_start_method, multiprocessing.get_start_method(allow_none=True)),
+        (_set_environment, dict(os.environ)),
         (sys.setrecursionlimit, sys.getrecursionlimit()),
         (sys.set_int_max_str_digits, sys.get_int_max_str_digits()),
         (socket.setdefaulttimeout, socket.getdefaulttimeout()),
-        (_set_warnings, [each for each in warnings.filters if each[2].__module__ == "builtins"]),
+        (warning_filters.write, warning_filters.read()),
         (csv.field_size_limit, csv.field_size_limit()),
         (partial(np.seterr, **np.geterr()),),
         (partial(np.set_printoptions, **np.get_printoptions()),),
         (setattr, tempfile, "tempdir", tempfile.tempdir),
         (decimal.setcontext, decimal.getcontext()),
+        (_set_default_context, decimal.DefaultContext),
         (locale.setlocale, locale.LC_ALL, locale.setlocale(locale.LC_ALL)),
     ]
 
@@ -74,9 +77,13 @@ def _configure_jax(jax: Any, options: dict[str, object]) -> None:
             jax.config.update(name, value)
 
 
-def _set_warnings(filters: list[Any]) -> None:
-    warnings.resetwarnings()
-    cast(list[Any], warnings.filters).extend(filters)
+def _set_default_context(context: decimal.Context) -> None:
+    for name in "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps":
+        setattr(decimal.DefaultContext, name, getattr(context, name))
+
+
+def _set_environment(variables: dict[str, str]) -> None:
+    os.environ.update(variables)
 
 
 def _set_authkey(key: bytes) -> None:

@@ -6,9 +6,10 @@ result is dropped. Each process must make that call too, or the program must say
 
 import inspect
 import os
+import re
 import sys
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
 from functools import partial
@@ -20,12 +21,13 @@ from typing import Any, NamedTuple
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.hooks import StartHooks
-from tallyhouse.worker.isolation.pickling import CACHED, is_imported, module_of, operands
-from tallyhouse.worker.isolation.reach import Reach, home_of, is_library, package_of
+from tallyhouse.worker.isolation.pickling import CACHED, dump, is_imported, module_of, operands
+from tallyhouse.worker.isolation.reach import PLAIN, Reach, home_of, is_library, package_of
 from tallyhouse.worker.isolation.settings import of_interpreter, of_libraries
 
 _KEEPING = {"codecs", "csv"}  # of Python's library, with registries in native code
 _KNOWN = {"dotenv", "numpy"}  # whose set-up is in the environment, or among the `settings`
+_SETS = re.compile("register|enable|disable|init|config")  # whose result, if None, is as good as dropped
 _CALLS = "CALL", "CALL_KW", "CALL_FUNCTION_EX"
 _COMPREHENSIONS = {"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"}
 
@@ -54,8 +56,7 @@ def check(
     uncopied: Mapping[str, str],
 ) -> list[str]:
     """Given the libraries with changes that are `copied`, and that are not. Returns what is only doubtful."""
-    once = [body._replace(is_hook=True) for body in _bodies_of(hooks.saying(None), own)]
-    made = list(_calls([*_bodies_running(own), *once], own))
+    made = _made_once(hooks, own)
     said = _calls(_bodies_of([handler, *hooks.saying(True), *hooks.saying(False)], own), own)
     settled = {id(call.target) for call in said if call.target is not None} | {
         id(each[0]) for each in (*of_interpreter(), *of_libraries(reach))
@@ -85,6 +86,37 @@ def check(
                     "its own way. Use zlib.crc32 or hashlib, or start the worker with PYTHONHASHSEED=0"
                 )
     return doubts
+
+
+def readable(hooks: StartHooks, reach: Reach, own: Mapping[str, ModuleType]) -> Iterator[tuple[Any, ...]]:
+    """What a library's `set_x` has set, if `get_x` or `x` tells. Each as a function and its arguments."""
+    for call in _made_once(hooks, own):
+        module, name = (
+            module_of(call.target),
+            str(getattr(call.target, "__name__", "")) if call.package else "",
+        )
+        if (
+            name.startswith("set")
+            and call.package in reach.packages
+            and is_library(module)
+            and module not in own
+        ):
+            setting = name.removeprefix("set")
+            for getter in f"get{setting}", setting.lstrip("_"):
+                with suppress(Exception):  # there is none, or it wants arguments
+                    if type(value := (get := getattr(sys.modules[module], getter))()) in PLAIN:
+                        dump(found := (_set_unless_same, call.target, get, value))
+                        yield found
+
+
+def _set_unless_same(put: Callable[[object], object], get: Callable[[], object], value: object) -> None:
+    if get() != value:
+        put(value)
+
+
+def _made_once(hooks: StartHooks, own: Mapping[str, ModuleType]) -> list[Call]:
+    once = [body._replace(is_hook=True) for body in _bodies_of(hooks.saying(None), own)]
+    return list(_calls([*_bodies_running(own), *once], own))
 
 
 def _is_native(function: Any) -> bool:
@@ -180,6 +212,11 @@ def _calls_in(body: Body) -> Iterator[Call]:
                 )
                 home = target if is_module and target is not None else home
             is_dropped = after.opname == "POP_TOP" or (body.is_hook and after.opname == "RETURN_VALUE")
+            is_dropped |= (
+                after.opname.startswith("STORE_")
+                and space.get(str(after.argval), 0) is None
+                and _SETS.match(path[-1]) is not None
+            )
             yield Call(f"{'.'.join(path)}(...)", target, home_of(home) if is_named else "", is_dropped, where)
 
 

@@ -13,7 +13,7 @@ from enum import EnumType
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from tallyhouse.worker.isolation import caches, pickling
+from tallyhouse.worker.isolation import caches, patches, pickling
 from tallyhouse.worker.isolation.changes import Holders, Path
 from tallyhouse.worker.isolation.pickling import (
     CACHED,
@@ -24,6 +24,7 @@ from tallyhouse.worker.isolation.pickling import (
 )
 from tallyhouse.worker.isolation.reach import PLAIN, Reach, is_library, is_the_scripts, places_in, unwrapped
 from tallyhouse.worker.isolation.renewal import HANDLES, OPEN_FILE, Unsendable
+from tallyhouse.worker.isolation.views import Memory
 
 _MISSING = object()
 _RETURNED = "()"  # the part of a cached function that is its result
@@ -57,7 +58,9 @@ class Capture:
         own: Mapping[str, ModuleType],
         rebound: Collection[Place],
         of_libraries: Mapping[int, object],
+        memory: Mapping[int, Memory],
     ) -> None:
+        self._places: dict[int, object] = {**reach.places, **memory}
         self._of_libraries = of_libraries
         self._reach, self._own, self._rebound = reach, own, rebound
         self._inside: set[int] = set()
@@ -70,7 +73,11 @@ class Capture:
                 if name in self._own and not key.startswith("__"):
                     is_wanted = key in self._reach.names or type(value) in PLAIN
                 else:
-                    is_patch = is_the_scripts(value) and id(module) not in self._of_libraries
+                    is_patch = (
+                        is_the_scripts(value)
+                        and id(module) not in self._of_libraries
+                        and not patches.is_searched(name)
+                    )
                     is_wanted = is_patch and key in self._reach.names
                 if is_wanted and (state := self._of_variable((name, key), value)):
                     found[name, key] = state
@@ -85,7 +92,7 @@ class Capture:
                 return self._of_code(path, value)
         if id(value) in self._of_libraries and module_of(type(value)) not in self._own:
             return pickling.dump(value, self._of_libraries)
-        state = self._of(path, value, _others(self._reach.places, place))
+        state = self._of(path, value, _others(self._places, place))
         if isinstance(state, Unsent) and not state.whole and place in self._rebound:
             raise Unsendable(state.what, variable=path)
         return state
@@ -104,10 +111,10 @@ class Capture:
                 data[key] = each
         for each in pickling.cached_object(code):  # what is large, or of another kind, is only a saving
             if type(each) in (dict, list, set) or module_of(type(each)) in self._own:
-                result = self._of(f"{path}()", each, self._reach.places)
+                result = self._of(f"{path}()", each, self._places)
                 inner[_RETURNED] = result if isinstance(result, Unsent) or result.is_small else None
         if type(code) is CACHED and not inner.get(_RETURNED) and (entries := list(caches.entries(code))):
-            inner[_ENTRIES] = pickling.dump(entries, self._reach.places)
+            inner[_ENTRIES] = pickling.dump(entries, self._places)
         state = self._in_parts(path, code, "code", data)
         state.parts.update({key: each for key, each in inner.items() if each})
         return state if state.parts or isinstance(code, type) else None
@@ -126,7 +133,7 @@ class Capture:
             return isinstance(code, type) and (is_found_by_name(held) or held.__name__ == "<lambda>")
         return kind is MethodType or not hasattr(kind, "__get__")
 
-    def _of(self, path: str, value: Any, places: Mapping[int, Place]) -> Pickled | Unsent:
+    def _of(self, path: str, value: Any, places: Mapping[int, object]) -> Pickled | Unsent:
         try:
             whole = pickling.dump(value, places)
         except Unsendable as error:
@@ -153,14 +160,14 @@ class Capture:
             is_text = type(value) in (str, dict) and _is_plain(value)
             if (is_public or is_text) and key.lstrip("_") not in _HANDLES and not key.startswith("__"):
                 with suppress(Unsendable):
-                    state = pickling.dump(value, self._reach.places)
+                    state = pickling.dump(value, self._places)
                     if state.is_small:
                         found[key] = state
         return found
 
     def _in_parts(self, path: str, value: object, what: str, parts: Mapping[Any, object]) -> Unsent:
         self._inside.add(id(value))
-        places = self._reach.places
+        places = self._places
         states = {key: self._of(f"{path}.{key}", each, places) for key, each in parts.items()}
         self._inside.discard(id(value))
         is_ours = type(value) is dict or module_of(value if what == "code" else type(value)) in self._own
@@ -171,8 +178,10 @@ class Capture:
 class Restore:
     """In a process that has imported the modules."""
 
-    def __init__(self, variables: Variables, places: list[Place], libraries: Holders) -> None:
-        self._libraries = libraries
+    def __init__(
+        self, variables: Variables, places: list[Place], libraries: Holders, memory: list[object]
+    ) -> None:
+        self._libraries, self._memory = libraries, memory
         self._pending = dict(variables)
         self._places = places_in((place, vars(sys.modules[place[0]]).get(place[1])) for place in places)
         self._replaced: list[object] = []  # kept, so that no finalizer deletes what the new value names
@@ -181,7 +190,9 @@ class Restore:
         for place in list(self._pending):
             self.find(place)
 
-    def find(self, place: Place | Path) -> object:
+    def find(self, place: Place | Path | Memory) -> object:
+        if isinstance(place, Memory):
+            return self._memory[place.number]
         if isinstance(place, Path):
             return self._libraries.find(place)
         module, name = sys.modules[place[0]], place[1]
@@ -206,6 +217,7 @@ class Restore:
             return
         is_result = type(holder) is CACHED and key == _RETURNED
         fresh = holder() if is_result else _parts(holder).get(key, _MISSING)
+        pickling.note([fresh])
         if isinstance(state, Unsent):
             if state.whole:
                 for other in state.whole.references:  # whose own refusals must be heard
@@ -235,7 +247,7 @@ class Restore:
                 self._places[id(value)] = self._places.pop(id(fresh))
 
 
-def _pickled(value: object, places: Mapping[int, Place]) -> Pickled | None:
+def _pickled(value: object, places: Mapping[int, object]) -> Pickled | None:
     with suppress(Unsendable):
         return pickling.dump(value, places)
     return None
@@ -293,7 +305,7 @@ def _is_defined_in(code: Any, key: str, value: Any) -> bool:
     return name == f"{code.__qualname__}.{key}" and not is_the_scripts(value)
 
 
-def _others(places: Mapping[int, Place], own: Place | None) -> dict[int, Place]:
+def _others(places: Mapping[int, object], own: Place | None) -> dict[int, object]:
     return {number: place for number, place in places.items() if place != own}
 
 
