@@ -47,6 +47,7 @@ class Conversation(Protocol):
     goes_on: bool  # whether its next reply could be told from more output for the last task
     is_costly: bool  # whether the time that `request` and `hear` take grows with their sizes
     is_spent: bool  # whether the process is due to be renewed
+    keeps_archive: bool  # which it closes if its input ends during a task
     notes: list[TaskNote]  # that `hear` has found; the child takes them
 
     def request(self, task: Task) -> bytes: ...
@@ -178,7 +179,10 @@ class Child:
                 return ""
             if self._work and self._is_stopped:
                 if not self._spare():
-                    return ""
+                    if not self._conversation.keeps_archive:
+                        return ""
+                    self._pipes.end_input()
+                    self._end_in(LAST_WORDS_S)
             elif self._work and not self._is_sent:
                 try:
                     await self._ask(self._work[0])

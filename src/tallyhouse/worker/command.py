@@ -90,6 +90,7 @@ class Lines:
 
     is_costly = True
     is_spent = False
+    keeps_archive = False
 
     def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
         self._task_ids = task_ids
