@@ -26,3 +26,9 @@ def test_it_stops_the_rounds_of_a_driver_that_has_left(shared, crew):
         next(client.job(job.name).map(iter([("quick", 0), ("slow", 150)]), timeout=4))
     seal = job.seal(2, timeout=30)
     assert seal.closed_by == "cancelled" or seal.cancelled
+
+
+def test_with_no_workers_its_inputs_are_withdrawn_and_count_as_no_short_round(crew):
+    job = crew.job(th.Sum(), fanout=1, deadline=100)
+    assert [seal.cancelled for seal in job.map({"a": 0, "b": 1}, timeout=1)] == [True, True]
+    assert job.info().short == 0
