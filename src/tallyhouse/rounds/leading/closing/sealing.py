@@ -75,7 +75,7 @@ def quorum_of(open_round: OpenRound, labels: Labels) -> int:
     usual = open_round.round.spec.quorum_count(fresh + labels.owed.bit_count())
     if open_round.panel:
         usual = max(usual, floor_of(open_round, labels))
-    refused = open_round.seats.refused_for_size & labels.failed
+    refused = open_round.seats.refused_for_size & ~labels.fresh
     return max(usual, fresh + refused.bit_count()) if refused else usual
 
 

@@ -8,18 +8,19 @@ A set of seats is a bitmap. `SeatTable.evidence` gathers the sets, and `Offers.l
 workers and calls `label`. A seat takes the first label that fits:
 
     fresh       its result is in the round
-    failed      its result failed it for good, or it has not been offered again
+    failed      its result failed it, and no other worker can have had it
     running     a gateway that is up to date says that a live worker holds it
     unknown     the cluster cannot tell whether a live worker holds it
     waiting     it needs a worker, and a live one with no seat in the round could take it
     unknown     it needs a worker, and one that could take it may be on its way back
     unknown     its worker is still awaited: see waits.py
-    failed      it was offered again after failing, and nobody owes it now
+    failed      a result failed it, and nobody owes it now
     silent      a worker had it, or may have had it and no other could take it
     unoffered   no worker had it, and none could
 
 A seat **needs a worker** unless one is known to have taken its current attempt (see attempts.py). So a task
-that the coordinator lost on its way is dealt again, and nobody guesses whether it arrived.
+that the coordinator lost on its way is dealt again, and nobody guesses whether it arrived. One that has
+failed for good needs none, but any other worker that has it still owes it.
 
 Running, waiting and unknown seats are **owed**. The quorum is a share of the **base**: the fresh and owed
 seats. These always hold, and tests/seats/test_labels.py checks them on random evidence:
@@ -69,17 +70,17 @@ class Labels(NamedTuple):
 
 
 def label(evidence: Evidence) -> Labels:
-    given_up = evidence.failed & (evidence.failed_for_good | ~evidence.retried)
+    given_up = evidence.failed & ~evidence.retried
     rest = evidence.seats & ~(evidence.fresh | given_up)  # the seats that have no label yet
     running = rest & evidence.running
     rest &= ~running
 
     # A seat that is out of attempts, though no worker is known to have had it, was lost by the coordinator.
-    vacant = rest & ~(evidence.taken | evidence.queued)
+    vacant = rest & ~(evidence.taken | evidence.queued | evidence.failed_for_good)
     unknown = (rest & evidence.doubted) | (vacant & evidence.spent)
     rest &= ~unknown
 
-    needs_worker = rest & (vacant | evidence.queued)
+    needs_worker = rest & (vacant | evidence.queued & ~evidence.failed_for_good)
     # An unclaimed seat may have a worker already, and a second one could take no other seat in the round.
     # So it is dealt again only if candidates can be spared. Otherwise it is unknown until its grace ends.
     unclaimed = needs_worker & evidence.unclaimed
