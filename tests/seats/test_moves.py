@@ -337,7 +337,7 @@ def test_a_seal_does_not_count_a_worker_twice_while_its_old_connection_is_half_o
 
 
 @pytest.mark.parametrize("failovers", [0, 1])
-def test_a_seat_that_was_handed_back_is_not_silent_when_its_gateway_is_lost(failovers):
+def test_a_seat_that_was_handed_back_is_not_unoffered_when_its_gateway_is_lost(failovers):
     bench = Bench(fanout=2, floor=1.0)
     [mover] = bench.hire("a")
     bench.submit()
@@ -354,7 +354,7 @@ def test_a_seat_that_was_handed_back_is_not_silent_when_its_gateway_is_lost(fail
     for _ in range(failovers):
         bench.elect()
     bench.run(3.2)
-    assert bench.labels() == {"fresh": 1, "unoffered": 1}
+    assert bench.labels() == {"fresh": 1, "silent": 1}
 
 
 def test_a_short_freeze_of_the_other_nodes_does_not_use_up_the_grace_of_a_lost_one():

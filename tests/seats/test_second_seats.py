@@ -82,7 +82,7 @@ def test_a_seat_is_waiting_again_when_a_worker_that_had_answered_makes_way_for_o
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
-def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_silent(is_forgotten):
+def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_unoffered(is_forgotten):
     bench = Bench(fanout=2, floor=1.0, deadline=10)
     [mover] = bench.hire("a", work_s=0)
     bench.submit()
@@ -95,12 +95,15 @@ def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not
     assert len(mover.tasks) == 2
     mover.answer()
     bench.run(2)
-    assert bench.labels() == {"fresh": 1, "unoffered": 1}
+    assert bench.labels() == {"fresh": 1, "silent": 1}
     if is_forgotten:  # by the gateway that handed it back, and by the leader that heard of that
         bench.nodes["c"].kill()
         bench.elect()
         bench.run(4)
-        assert bench.labels() == {"fresh": 1, "unoffered": 1}
+        assert bench.labels() == {"fresh": 1, "silent": 1}
+    bench.hire("a", work_s=0)
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": 2}]
 
 
 def moved_with_a_seat_of_one_attempt():

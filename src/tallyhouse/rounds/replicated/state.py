@@ -333,6 +333,7 @@ class SeatLog(Struct, array_like=True, gc=False):
     drained: bytes = b""
     gone: bytes = b""  # seats whose workers had ended, or were no longer awaited
     awaited: list[tuple[float, bool, bytes]] = []  # since when, and whether their connections had closed
+    started: bytes = b""
 
 
 class Round(Struct, array_like=True, gc=False):

@@ -55,6 +55,7 @@ class Attempts:
     def __init__(self, seats: Bitmap, allowed: int) -> None:
         self.unsent = seats  # no gateway has the seat, or has had it since it last gave it back untried
         self.redealt = 0  # more than one worker may have had it
+        self.started = 0  # by a worker, in an attempt that cost nothing
         self.sent = self.reached = self.dropped = self.drained = self.handed_back = (
             0  # in the current attempt
         )
@@ -73,6 +74,7 @@ class Attempts:
         self.sent = bitmaps.union(map(unpack, log.zones.values())) & ~unpack(log.outdated)
         self.reached, self.dropped = unpack(log.reached), unpack(log.dropped)
         self.handed_back, self.drained = unpack(log.handed_back), unpack(log.drained)
+        self.started = unpack(log.started)
 
     def to_log(self, zones: dict[str, Bitmap], version: str | None) -> SeatLog:
         return SeatLog(
@@ -87,6 +89,7 @@ class Attempts:
             dropped=pack(self.dropped),
             handed_back=pack(self.handed_back),
             drained=pack(self.drained),
+            started=pack(self.started),
         )
 
     def deal(self, seats: Bitmap) -> None:
@@ -116,6 +119,8 @@ class Attempts:
             self.drained |= current & unpack(progress.drained)
             self.dropped |= current & unpack(progress.dropped)
             self.handed_back |= current & unpack(progress.handed_back)
+            undeclined = unpack(progress.handed_back) & ~unpack(progress.declined)
+            self.started |= self._seats & (undeclined | unpack(progress.drained))
         self.reach(current & unpack(progress.reached) | self.dropped | self.drained | self.handed_back)
         self.sent |= current & unpack(progress.sent)
         if self._allowed == 1 and progress.attempt < LAST_ATTEMPT:  # no other gateway has had the seat
@@ -126,7 +131,7 @@ class Attempts:
 
     @property
     def _stages(self) -> tuple[Bitmap, ...]:
-        return self.sent, self.reached, self.dropped, self.drained, self.handed_back, self.unsent
+        return self.sent, self.reached, self.dropped, self.drained, self.handed_back, self.unsent, self.started
 
     def still_current(self, progress: list[Progress]) -> Bitmap:
         """The seats that one gateway sent out in the attempts that they are now in."""
@@ -139,6 +144,7 @@ class Attempts:
     def hand_back(self, seats: Bitmap) -> None:
         self.reach(seats)
         self.handed_back |= seats
+        self.started |= seats
 
     @property
     def retried(self) -> Bitmap:
@@ -151,8 +157,8 @@ class Attempts:
 
     @property
     def offered(self) -> Bitmap:
-        """A worker that could have answered may have had it."""
-        return self.sent & ~self.handed_back | self.retried
+        """A worker may have started its task."""
+        return self.sent & ~self.handed_back | self.retried | self.started
 
     @property
     def spent(self) -> Bitmap:
