@@ -25,7 +25,10 @@ def test_a_seat_that_a_worker_ran_is_not_called_unoffered(lag_s):
     bench.nodes["c"].recover()
     bench.run(0.3)
     assert [(task.seat, task.outcome) for task in mover.tasks][1:] == [(1, Code.SECOND_SEAT)]
-    assert bench.labels(job=3) == {"fresh": 1, "waiting": 1}  # it stays in the base while another could take it
+    assert bench.labels(job=3) == {
+        "fresh": 1,
+        "waiting": 1,
+    }  # it stays in the base while another could take it
     busy.hang_up()
     bench.run(2)
     [seal] = [seal for seal in bench.seals if seal.job_id == 3]

@@ -131,7 +131,15 @@ class Attempts:
 
     @property
     def _stages(self) -> tuple[Bitmap, ...]:
-        return self.sent, self.reached, self.dropped, self.drained, self.handed_back, self.unsent, self.started
+        return (
+            self.sent,
+            self.reached,
+            self.dropped,
+            self.drained,
+            self.handed_back,
+            self.unsent,
+            self.started,
+        )
 
     def still_current(self, progress: list[Progress]) -> Bitmap:
         """The seats that one gateway sent out in the attempts that they are now in."""

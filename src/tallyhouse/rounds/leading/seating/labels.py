@@ -70,17 +70,17 @@ class Labels(NamedTuple):
 
 
 def label(evidence: Evidence) -> Labels:
-    given_up = evidence.failed & ~evidence.retried
+    given_up, final = evidence.failed & ~evidence.retried, evidence.failed & evidence.failed_for_good
     rest = evidence.seats & ~(evidence.fresh | given_up)  # the seats that have no label yet
     running = rest & evidence.running
     rest &= ~running
 
     # A seat that is out of attempts, though no worker is known to have had it, was lost by the coordinator.
-    vacant = rest & ~(evidence.taken | evidence.queued | evidence.failed_for_good)
+    vacant = rest & ~(evidence.taken | evidence.queued | final)
     unknown = (rest & evidence.doubted) | (vacant & evidence.spent)
     rest &= ~unknown
 
-    needs_worker = rest & (vacant | evidence.queued & ~evidence.failed_for_good)
+    needs_worker = rest & (vacant | evidence.queued & ~final)
     # An unclaimed seat may have a worker already, and a second one could take no other seat in the round.
     # So it is dealt again only if candidates can be spared. Otherwise it is unknown until its grace ends.
     unclaimed = needs_worker & evidence.unclaimed

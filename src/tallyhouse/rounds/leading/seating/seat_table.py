@@ -147,7 +147,7 @@ class SeatTable:
         reserved.add(self._undated & ~unclaimed, clock + grace)
         reserved.add(unclaimed, min(clock + grace, max(started + grace, clock + RECONNECT_S)))
         waits.inherit(orphans, gone, logged, reserved, clock)
-        waits.share(attempts.redealt)
+        waits.share(attempts.redealt & ~unpack(log.unshared))
         waits.prolong(orphans & attempts.redealt, clock)  # the log has no wait for their earlier workers
 
     def widen(self, fanout: int) -> None:
@@ -446,6 +446,7 @@ class SeatTable:
 
     def take_log(self, version: str | None) -> SeatLog:
         log = self.attempts.to_log(self.zones(), version)
+        log.unshared = pack(self.attempts.redealt & ~self.waits.shared)
         log.dropped = pack(self.attempts.dropped | self._unacknowledged)
         if awaits_by_name(self.waits.patience):
             absent = self._absent()

@@ -55,18 +55,18 @@ class Waits:
         "_inherited",
         "_plain",
         "_reserved",
-        "_shared",
         "_unheard",
         "changed",
         "grace_s",
         "patience",
+        "shared",
     )
 
     def __init__(self, patience: float) -> None:
         self.patience, self.grace_s = patience, grace_s(patience)
         self._unheard, self._closed = Doubts(), Doubts()  # by when each wait began
         self._plain, self._reserved = Doubts(), Doubts()  # by when each ends
-        self._shared = 0
+        self.shared = 0
         self._inherited: _Inherited | None = None
         self.changed = 0  # seats whose waits have begun or ended; the owner clears it
 
@@ -106,20 +106,20 @@ class Waits:
     def cut_short(self, seats: Bitmap) -> None:
         """Their workers have been heard from since, if only to hang up."""
         self._plain.discard(seats)
-        self._unheard.discard(seats & ~self._shared)
+        self._unheard.discard(seats & ~self.shared)
         self.changed |= seats
         if self._inherited:
-            self._inherited.seats &= ~seats | self._shared
+            self._inherited.seats &= ~seats | self.shared
 
     def end(self, seats: Bitmap) -> None:
         """Their workers have let them go."""
         self.cut_short(seats)
         for doubts in self._closed, self._reserved, *([self._inherited.reserved] if self._inherited else ()):
-            doubts.discard(seats & ~self._shared)
+            doubts.discard(seats & ~self.shared)
 
     def share(self, seats: Bitmap) -> None:
         """Two workers may have each of them, so one's fate says nothing of the other's."""
-        self._shared |= seats
+        self.shared |= seats
 
     @property
     def begun(self) -> Bitmap:
