@@ -28,7 +28,7 @@ def test_a_seat_that_a_worker_ran_is_not_called_unoffered(lag_s):
     assert bench.labels(job=3) == {
         "fresh": 1,
         "waiting": 1,
-    }  # it stays in the base while another could take it
+    }
     busy.hang_up()
     bench.run(2)
     [seal] = [seal for seal in bench.seals if seal.job_id == 3]

@@ -33,7 +33,6 @@ from tallyhouse.gateway.presence.leases import (
     Cause,
     Closing,
     Leases,
-    connections_of,
 )
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, _holds
@@ -62,6 +61,10 @@ class Holds(NamedTuple):
 
     def take(self, rows: Column | slice) -> "Holds":
         return Holds(*(column[rows] for column in self))
+
+    def named(self, rows: Column) -> bytes:
+        """These as HOLDER rows."""
+        return bytes(np.column_stack((self.seats[rows], self.workers[rows])).astype("<i8").tobytes())
 
     def packed(self) -> bytearray:
         return bytearray(np.concatenate(self, dtype="i8").data)
@@ -131,6 +134,7 @@ class Assignment(Struct, eq=False, gc=False):
     changes_told: int = 0
     has_untold_failure: bool = False
     fills: int = 0
+    names_holders: bool = False  # see `FillSeats`
     rank: Rank | None = None  # while the dispatcher has it
     is_queued: bool = False  # some seats found no free worker
     waiting: Bitmap = 0
@@ -234,6 +238,7 @@ class Assignment(Struct, eq=False, gc=False):
 
     def fill(self, order: FillSeats) -> None:
         self.fills += 1
+        self.names_holders |= order.names_holders
         added, withdrawn = unpack(order.add), unpack(order.withdraw) & self.waiting
         self.waiting, self.added = self.waiting & ~withdrawn | added, added
         self.withdrawn = (self.withdrawn | withdrawn) & ~added
@@ -342,7 +347,7 @@ class Assignment(Struct, eq=False, gc=False):
             ],
             seated_by_tag=self._seated_by_tag(self.panel, roster, able) if self.panel else None,
             finished=finished,
-            versatile=self._versatile(self.panel, roster) if self.panel else b"",
+            holders=self.holds.named(self.holds.seats != NO_SEAT) if self.names_holders else b"",
             ended=pack(self._ended),
             also_silent=also_silent,
             silent_since=leases.last_frame(self.awaited) - zero if is_dated else math.inf,
@@ -375,11 +380,6 @@ class Assignment(Struct, eq=False, gc=False):
         for zone, packed in by_zone:
             self.zones[zone_names[zone]] = self.zones.get(zone_names[zone], 0) | unpack(packed)
         self._append(rows)
-
-    def _versatile(self, panel: dict[str, Need], roster: Roster) -> bytes:
-        holds = self.holds.take(self.holds.leases != NO_LEASE)
-        tags = np.sum([roster.matches(need)[connections_of(holds.leases)] for need in panel.values()], axis=0)
-        return bytes(np.column_stack((holds.seats, holds.workers))[tags > 1].astype("<i8").tobytes())
 
     def _seated_by_tag(self, panel: dict[str, Need], roster: Roster, able: Column) -> dict[str, int]:
         """A worker with several of the tags counts under each, whichever seat it has had."""

@@ -51,6 +51,6 @@ def _is_plain(report: RoundSeats) -> bool:
     """And small. It must name no time, since a new leader's clock may differ."""
     if max(len(report.running), len(report.waiting)) > QUIET_SEATS // 8 or report.seated_by_tag:
         return False
-    if report.absences or report.ended or report.withdrawn or report.finished:
+    if report.absences or report.ended or report.withdrawn or report.finished or report.holders:
         return False
     return all(each.sent == report.running and not each.attempt for each in report.progress)

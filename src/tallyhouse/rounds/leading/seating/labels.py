@@ -68,6 +68,10 @@ class Labels(NamedTuple):
     def owed(self) -> Bitmap:
         return self.running | self.waiting | self.unknown
 
+    def trying(self, tries: Bitmap) -> "Labels":
+        """As they will be once these seats have been dealt again. An awaited one is also still unknown."""
+        return self._replace(waiting=self.waiting | tries, failed=self.failed & ~tries) if tries else self
+
 
 def label(evidence: Evidence) -> Labels:
     given_up, final = evidence.failed & ~evidence.retried, evidence.failed & evidence.failed_for_good

@@ -36,15 +36,15 @@ from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.homes import home
 from tallyhouse.rounds.leading.seating.labels import Labels, forfeited, label
 from tallyhouse.rounds.leading.seating.panels import Part
-from tallyhouse.rounds.leading.seating.roll_call import RollCall
-from tallyhouse.rounds.leading.seating.seat_table import Share
+from tallyhouse.rounds.leading.seating.roll_call import RollCall, whole_table
+from tallyhouse.rounds.leading.seating.shares import Share
 from tallyhouse.rounds.leading.seating.small_deals import one_gateway
 from tallyhouse.rounds.leading.seating.zones import Spread
 from tallyhouse.rounds.leading.shelf import Shelf
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import UNDECIDED, Round
-from tallyhouse.timers import awaits_by_name, grace_s
+from tallyhouse.timers import grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import QUIET_SEATS, FillSeats, Terms, job_of
@@ -128,13 +128,12 @@ class Offers:
         doubtful = counted_twice + sum(self._candidates(open_round, each) for each in lagging)
         return self.labels(open_round, doubtful)
 
-    def lacks_floor_until_workers_return(self, open_round: Seating, labels: Labels, unmet: Bitmap) -> bool:
-        """Whether it is short, and `unmet`, its second tries with no worker, may yet find some."""
-        spec = open_round.round.spec
-        if not unmet or labels.fresh.bit_count() >= spec.floor_count:
-            return False
-        is_named = awaits_by_name(spec.patience_s) and self.roll_call.has_spare(open_round, labels)
-        return is_named or bool(self._unseated(open_round).absentees)
+    def awaiting_workers(self, open_round: Seating, labels: Labels, unmet: Bitmap) -> Bitmap:
+        """Those of `unmet`, its second tries with no worker, that may yet find one."""
+        if not unmet:
+            return 0
+        spare = self.roll_call.spare(open_round, labels)
+        return bitmaps.lowest(unmet, max(spare, self._unseated(open_round).absentees))
 
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
@@ -228,6 +227,7 @@ class Offers:
                 session.count_input(size)
             session.promise(need, count)
             order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
+            order.names_holders = share.names_holders = whole_table(open_round).wants_holders
             order.attempts = table.attempts.later_attempts(part)
             orders.append((session, order))
         return orders

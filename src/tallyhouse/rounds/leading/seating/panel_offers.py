@@ -33,9 +33,9 @@ class PanelOffers:
     def sure_labels(self, open_round: OpenRound, counted_twice: int) -> Labels:
         return _joined([self._offers.sure_labels(part, counted_twice) for part in open_round.parts])
 
-    def lacks_floor_until_workers_return(self, open_round: OpenRound, labels: Labels, unmet: Bitmap) -> bool:
-        return any(
-            self._offers.lacks_floor_until_workers_return(part, part.of(labels), unmet & part.seats.seats)
+    def awaiting_workers(self, open_round: OpenRound, labels: Labels, unmet: Bitmap) -> Bitmap:
+        return bitmaps.union(
+            self._offers.awaiting_workers(part, part.of(labels), unmet & part.seats.seats)
             for part in open_round.parts
         )
 

@@ -7,14 +7,14 @@ whole round, so the rules in labels.py and offers.py hold for each tag without k
 from dataclasses import dataclass, replace
 
 import msgspec
-import numpy as np
 
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.leading.presence.outlook import Outlook
 from tallyhouse.rounds.leading.seating.attempts import Counts
 from tallyhouse.rounds.leading.seating.labels import Evidence, Labels
-from tallyhouse.rounds.leading.seating.seat_table import SeatTable, Share
+from tallyhouse.rounds.leading.seating.seat_table import SeatTable
+from tallyhouse.rounds.leading.seating.shares import Share
 from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
@@ -28,29 +28,29 @@ class PartTable:
         self.seats, self.attempts, self.failed_for_good = seats, table.attempts, table.failed_for_good
         self.fresh, self.failed = table.fresh & seats, table.failed & seats
         self.blocked = table.blocked & seats
-        self._table = table
+        self.whole = table
         self.shares = {each: self._narrow(share, seated.get(each)) for each, share in table.shares.items()}
 
     @property
     def unconfirmed(self) -> Bitmap:
-        return self._table.unconfirmed & self.seats
+        return self.whole.unconfirmed & self.seats
 
     def evidence(self, outlook: Outlook) -> Evidence:
-        whole = self._table.evidence(outlook)
+        whole = self.whole.evidence(outlook)
         fresh, failed, queued = (seats & self.seats for seats in (whole.fresh, whole.failed, whole.queued))
         return whole._replace(seats=self.seats, fresh=fresh, failed=failed, queued=queued)
 
     def replaceable(self, outlook: Outlook, is_pressed: bool) -> Bitmap:
-        return self._table.replaceable(outlook, is_pressed)
+        return self.whole.replaceable(outlook, is_pressed)
 
     def deal(self, session: int, seats: Bitmap) -> Share:
-        return self._table.deal(session, seats)
+        return self.whole.deal(session, seats)
 
     def withdraw(self, session: int, seats: Bitmap, clock: float) -> None:
-        self._table.withdraw(session, seats, clock)
+        self.whole.withdraw(session, seats, clock)
 
     def has_others_queued(self, session: int) -> bool:
-        share = self._table.shares.get(session)
+        share = self.whole.shares.get(session)
         return bool(share and share.queued & ~self.seats)
 
     def _narrow(self, share: Share, seated: int | None) -> Share:
@@ -63,17 +63,8 @@ class PartTable:
             waiting=share.waiting & self.seats,
             withdrawn=share.withdrawn & self.seats,
             seated=seated or 0,
-            finished=share.finished + self._owing_other_tags(share),
             strangers=max(share.strangers, share.seated) if is_counting else share.strangers,
         )
-
-    def _owing_other_tags(self, share: Share) -> bytes:
-        """The ids of workers that can take none of this tag's seats, since they hold another's."""
-        if not share.versatile:
-            return b""
-        seats, workers = np.frombuffer(share.versatile, "<i8").reshape(-1, 2).T
-        others = self._table.seats & ~(self.seats | self._table.fresh)
-        return bytes(workers[bitmaps.contains(others, seats)].tobytes())
 
 
 @dataclass(slots=True)

@@ -4,9 +4,13 @@
 and makes the seat unknown if there is none. It never deals a seat, and never takes one out of the base.
 
 A seat that a worker took has its witness in the gateway that stopped hearing that worker. Any other needs
-the **roll**: every gateway names its able workers, and the round owes at least as many seats as there are
-names with no receipt or failure in it, less those that gave their seats up. Workers that are still awaited
-are on the roll too: see presence/missing.py.
+the **roll**: every gateway names its able workers. Those that are still awaited are on it too: see
+presence/missing.py. The seat stays in the base while the roll has a **spare** worker: one with no receipt or
+failure in the round, that has not given its seat up, and that no other owed seat has or needs.
+
+Only names are compared, never counts. Gateways tell of their workers and of each round at different times,
+and a seat may be owed by a worker that is on no roll, since it is draining or benched. So a seat with a worker
+accounts only for one that a gateway has named as its holder.
 
 That includes a seat whose last task was never acknowledged, if a worker that has reconnected since is among
 those names. It may be that task's worker, back without it.
@@ -20,12 +24,13 @@ from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.seating.returners import Returners
+from tallyhouse.rounds.leading.seating.seat_table import SeatTable
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.run_rules import ROW, RUN
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.columns import Column
+from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import FillSeats
 
 
@@ -47,7 +52,7 @@ class RollCall:
         if (unanswered := self._unanswered(seating)) is None:
             kept = untaken | unconfirmed
         else:
-            unseated = len(unanswered) - labels.owed.bit_count()
+            unseated = self._count_spare(seating, labels, unanswered)
             kept = bitmaps.lowest(untaken, unseated)
             if unconfirmed:
                 returned = len(np.intersect1d(unanswered, returners))
@@ -59,10 +64,18 @@ class RollCall:
             unoffered=labels.unoffered & ~kept,
         )
 
-    def has_spare(self, seating: Seating, labels: Labels) -> bool:
-        """Whether the roll may have a worker that no owed seat needs."""
-        unanswered = self._unanswered(seating)
-        return unanswered is None or len(unanswered) > labels.owed.bit_count()
+    def spare(self, seating: Seating, labels: Labels) -> int:
+        """At most so many workers on the roll are spare."""
+        if (unanswered := self._unanswered(seating)) is None:
+            return seating.round.spec.fanout
+        return self._count_spare(seating, labels, unanswered)
+
+    def ask_for_holders(self, open_round: OpenRound) -> None:
+        table = open_round.seats
+        for session in self._sessions if table.wants_holders else ():
+            if (share := table.shares.get(session.number)) and not share.names_holders:
+                table.ask_for_holders(session.number)
+                session.next_update.fills.append(FillSeats(open_round.round.key, names_holders=True))
 
     def free_workers(self, open_round: OpenRound) -> None:
         """Tell gateways of seats that were given out twice, and are answered. The loser can take another."""
@@ -78,10 +91,25 @@ class RollCall:
                 taken = list(zip(numbers.tolist(), cells["worker"][numbers].tolist(), strict=True))
                 session.next_update.fills.append(FillSeats(key, taken=taken))
 
+    def _count_spare(self, seating: Seating, labels: Labels, unanswered: Column) -> int:
+        if not len(unanswered):
+            return 0
+        table = whole_table(seating)
+        holders = table.holders
+        if of_other_tags := table.seats & ~(seating.seats.seats | table.fresh):
+            theirs = holders["worker"][bitmaps.contains(of_other_tags, holders["seat"])]
+            unanswered = np.setdiff1d(unanswered, theirs)
+        vacant = labels.waiting | labels.unknown & ~table.taken(self._sessions.outlook)
+        is_owed = bitmaps.contains(labels.owed & ~vacant, holders["seat"])
+        held = holders[is_owed & among(holders["worker"], unanswered)]
+        seated = min(len(set(held[column].tolist())) for column in ("seat", "worker"))
+        return len(unanswered) - seated - vacant.bit_count()
+
     def _unanswered(self, seating: Seating) -> Column | None:
         """The ids on the roll that the round may owe a seat. None while some may be missing from it."""
         round_, rolls = seating.round, []
         self._sessions.call_roll(seating.need, round_.due)
+        whole_table(seating).wants_holders = True
         for session in self._sessions:
             supply = session.offers(seating.need)
             if not session.has_counted(round_.spec.need, seating.need) or (supply.able and not supply.roll):
@@ -96,6 +124,10 @@ class RollCall:
         finished = np.frombuffer(b"".join(share.finished for share in seating.seats.shares.values()), "<u8")
         answerers = _answerers(round_.key, self._machine.sheets[round_.key], self.new_runs)
         return np.setdiff1d(np.frombuffer(b"".join(rolls), "<u8"), np.concatenate((answerers, finished)))
+
+
+def whole_table(seating: Seating) -> SeatTable:
+    return seating.seats if isinstance(seating, OpenRound) else seating.seats.whole
 
 
 def _answerers(key: int, results: RoundResults, new_runs: bytes) -> Column:

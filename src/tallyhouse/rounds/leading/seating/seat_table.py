@@ -13,7 +13,6 @@ While the network may be split (see splits.py), a seat that a worker held at a l
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +24,7 @@ from tallyhouse.rounds.leading.presence.outlook import HORIZON_SLACK_S, Outlook
 from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.leading.seating.doubts import Doubts
 from tallyhouse.rounds.leading.seating.labels import Evidence, Labels
+from tallyhouse.rounds.leading.seating.shares import Share, zones_of
 from tallyhouse.rounds.leading.seating.waits import Wait, Waits
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
@@ -32,42 +32,10 @@ from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S, awaits_by_name
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
-from tallyhouse.wire.mesh import Progress, RoundSeats
+from tallyhouse.wire.columns import Column
+from tallyhouse.wire.mesh import HOLDER, Progress, RoundSeats
 
 FINAL_FAILURES = Code.ABSTAINED, *SIZE_REFUSALS  # another worker would fare no better
-
-
-@dataclass(slots=True)
-class Share:
-    """One gateway's part in a round: what it last said, and what it has been dealt since."""
-
-    fills: int = 0  # FillSeats sent to it
-    has_terms: bool = False
-    unconfirmed: Bitmap = 0  # dealt to it, and not yet in a report
-    withdrawing: Bitmap = 0  # asked back from it, and not yet in a report
-    waiting: Bitmap = 0  # these three and `seated` are as in its last RoundSeats
-    running: Bitmap = 0
-    withdrawn: Bitmap = 0
-    behind_relays: Bitmap = 0  # that lag, as of then too
-    ended: Bitmap = 0  # likewise
-    silenced: Bitmap = 0  # it has called their workers silent, and no gateway has heard them since
-    withdrawn_at: float = -math.inf
-    seated: int = 0
-    finished: bytes = b""  # likewise
-    versatile: bytes = b""
-    told_taken: Bitmap = 0  # it has been told whose results these seats have
-    strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
-    zones: dict[str, bytes] = field(default_factory=dict)
-    progress: list[Progress] = field(default_factory=list)
-    cut_off: dict[int, Bitmap] = field(default_factory=dict)  # by attempt: see `Witness.weigh`
-
-    @property
-    def queued(self) -> Bitmap:
-        return self.unconfirmed | self.waiting
-
-    @property
-    def offered(self) -> Bitmap:
-        return bitmaps.union(unpack(progress.sent) for progress in self.progress)
 
 
 class Witness(NamedTuple):
@@ -114,6 +82,7 @@ class SeatTable:
         self.fresh = self.failed = self.failed_for_good = self.refused_for_size = 0
         self.failures: dict[int, Bitmap] = {}  # each failed seat under its first code, or one for its size
         self.waits = Waits(patience)
+        self.wants_holders = False  # by name, for roll_call.py
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
         self._verdicts = Doubts()  # seats that a gateway has given up on, until the horizon reaches that
         self._ended = 0  # seats whose last workers have let them go
@@ -121,6 +90,7 @@ class SeatTable:
         self._logged: tuple[Bitmap, list[Wait]] = 0, []  # the seats that were `_absent`, and their waits
         self._undated = 0  # held when their sessions ended, so their workers' last frames are unknown
         self._parted = 0  # seats that a lost gateway had, and none has had since
+        self._past_holders = b""  # that lost gateways had named
         self._union: Share | None = None  # of all shares, until one changes
 
     def inherit(self, log: SeatLog, results: RoundResults, started: float, clock: float) -> None:
@@ -199,6 +169,11 @@ class SeatTable:
         share.fills += 1
         share.strangers += workers
 
+    def ask_for_holders(self, session: int) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.names_holders = True
+
     def deal(self, session: int, seats: Bitmap) -> Share:
         """The log must have this before the gateway is told, or a new leader could miscount attempts."""
         self.attempts.drained &= ~self.failed | self.retried  # a failure counts, whoever else had the seat
@@ -224,7 +199,7 @@ class SeatTable:
         ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
         share.running, share.waiting = unpack(report.running), unpack(report.waiting)
         share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
-        share.finished, share.versatile = report.finished, report.versatile
+        share.finished, share.holders = report.finished, report.holders
         self._parted &= ~share.running
         self._undated &= ~share.running
         self._ended &= ~share.running
@@ -352,12 +327,19 @@ class SeatTable:
         share, self._union = self.shares.pop(session), None
         self.waits.await_lost(share.running | share.queued, lost_at)
         self._parted |= share.running | share.queued
+        self._past_holders += share.holders
         self._undated |= share.running | share.queued | share.behind_relays
         return True
 
     @property
     def queued(self) -> Bitmap:
         return self._all_shares().queued
+
+    @property
+    def holders(self) -> Column:
+        """The HOLDER rows that gateways have named."""
+        named = (share.holders for share in self.shares.values())
+        return np.frombuffer(b"".join([self._past_holders, *named]), HOLDER)
 
     @property
     def are_all_sent(self) -> bool:
@@ -422,27 +404,7 @@ class SeatTable:
         )  # fmt: skip
 
     def zones(self) -> dict[str, Bitmap]:
-        """Each offered seat under one zone: its fresh result's, or else that of a live worker with it."""
-        held: dict[str, Bitmap] = {}
-        reported: dict[str, Bitmap] = {}
-        placed = contested = 0
-        for share in self.shares.values():
-            for zone, packed in share.zones.items():
-                if seats := unpack(packed):
-                    held[zone] = held.get(zone, 0) | seats & share.running
-                    reported[zone] = reported.get(zone, 0) | seats
-                    placed, contested = placed | seats, contested or placed & seats
-        if not (contested or self._zones):  # no seat has two to choose from
-            return reported
-        final = {zone: seats & self.fresh for zone, seats in self._zones.items()}
-        zones: dict[str, Bitmap] = {}
-        placed = 0
-        for source in final, held, reported, self._zones:
-            for zone in sorted(source):
-                if seats := source[zone] & ~placed:
-                    zones[zone] = zones.get(zone, 0) | seats
-                    placed |= seats
-        return zones
+        return zones_of(self.shares.values(), self._zones, self.fresh)
 
     def take_log(self, version: str | None) -> SeatLog:
         log = self.attempts.to_log(self.zones(), version)
