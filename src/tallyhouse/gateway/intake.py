@@ -255,7 +255,7 @@ class Intake:
         inventories = self._connections.inventories
         if note == RETRYING:
             if shard:
-                self._session(shard).note_retries(rows, blobs)
+                self._session(shard).note_retries(rows, blobs, attempt)
             return
         if note:
             inventories.count_rows(rows["connection"], now)

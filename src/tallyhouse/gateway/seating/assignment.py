@@ -7,7 +7,7 @@ described, so a description is the whole truth as this gateway knows it, but for
 - A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
   When it lets the seat go, or its connection closes, the hold only loses its lease.
 - But one whose seat another worker answered first has counted for nothing. It is **unseated**, and may have
-  another.
+  another. So may one whose seat was recalled, once the leader **readmits** it.
 - A hold whose connection closed before the task was acknowledged is dropped. If the task did
   arrive, the worker says so when it connects again.
 - A lease and a seat make at most one hold, however often the worker names it.
@@ -147,6 +147,7 @@ class Assignment(Struct, eq=False, gc=False):
     rows: bytearray = bytearray()  # its holds' columns, end to end
     saved: dict[int, bytes] | None = None  # the states of waiting seats
     _early_offers: dict[int, int] = {}  # those left, by unseated worker
+    _recalled: tuple[tuple[int, int], ...] = ()  # workers, each with the seat that it had
     _later_attempts: dict[int, Bitmap] = {}  # the dealt seats past attempt 0
     _offers: dict[int, _Offers] = {}  # by attempt
     _absences: Absences = {}  # of leases that have closed
@@ -248,6 +249,9 @@ class Assignment(Struct, eq=False, gc=False):
             self.saved = (self.saved or {}) | dict(order.saved)
         if order.answered:
             self._add_answerers(memoryview(order.answered).cast("q"))
+        if order.readmits and self._recalled:
+            self.unseat(*np.array(self._recalled, "i8").T)
+            self._recalled = ()
 
     def seat(self, connections: Column, seats: Bitmap, offer: int, roster: Roster) -> bytes:
         """Gives these workers, whose tasks have been counted, the first of the seats. Returns GIVEN rows."""
@@ -299,6 +303,10 @@ class Assignment(Struct, eq=False, gc=False):
             offers.handed_back |= 1 << seat
             offers.declined |= is_declined << seat
 
+    def recall(self, worker: int, seat: int) -> None:
+        self.end_hold(worker, seat)
+        self._recalled += ((worker, seat),)
+
     def note_stragglers(self, seats: bytes, awaited_from: float, roster: Roster, now: float) -> None:
         """These seats' tasks outlast the round. Their slots are not awaited unless a task is due so late."""
         _holds.outlast(roster.table, self.rows, seats, self.due, awaited_from, now)
@@ -320,6 +328,11 @@ class Assignment(Struct, eq=False, gc=False):
             self._offers_of(attempt).unheard = unpack(seats)
         self.loose, self.has_untold_failure = (), False
         finished = self._follow_closings(roster, leases, now) if has_unleased else b""
+        holders = self.holds.named(self.holds.seats != NO_SEAT) if self.names_holders else b""
+        if self._recalled:  # they are spare
+            recalled, holds = [worker for worker, _ in self._recalled], self.holds
+            finished = np.setdiff1d(np.frombuffer(finished, "i8"), recalled).tobytes()
+            holders = holders and holds.named((holds.seats != NO_SEAT) & ~np.isin(holds.workers, recalled))
         if self._absences or self._ended:
             self._forget_absences(unpack(running), now)
         if self._packed_zones is None:
@@ -347,7 +360,8 @@ class Assignment(Struct, eq=False, gc=False):
             ],
             seated_by_tag=self._seated_by_tag(self.panel, roster, able) if self.panel else None,
             finished=finished,
-            holders=self.holds.named(self.holds.seats != NO_SEAT) if self.names_holders else b"",
+            holders=holders,
+            has_recalled=bool(self._recalled),
             ended=pack(self._ended),
             also_silent=also_silent,
             silent_since=leases.last_frame(self.awaited) - zero if is_dated else math.inf,

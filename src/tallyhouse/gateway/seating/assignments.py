@@ -21,7 +21,7 @@ from tallyhouse.gateway.lanes import of_rounds
 from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, descriptions
-from tallyhouse.gateway.seating.assignment import EXPIRY_S, Assignment, Register
+from tallyhouse.gateway.seating.assignment import EXPIRY_S, Assignment, Holds, Register
 from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
@@ -114,6 +114,7 @@ class SeatAssignments:
     def _fill(self, round_: Assignment, order: FillSeats, zero: float) -> Assignment:
         round_.terms, round_.zero = order.terms or round_.terms, zero
         round_.fill(order)
+        self.has_unseated |= order.readmits
         if terms := order.terms:
             round_.take_terms(terms)
             round_.may_close_at = zero + terms.hold
@@ -225,19 +226,29 @@ class SeatAssignments:
         others = others.take(self._leases.is_open(others.leases))
         return connections_of(others.leases), others.seats
 
-    def recall(self, round_: Assignment, seats: Bitmap) -> tuple[Column, Column]:
-        """Hands these seats back for their workers. Returns those workers' connections, and the seats."""
-        holds = round_.holds
-        held = holds.take(bitmaps.contains(seats, holds.seats) & (holds.leases != NO_LEASE))
-        held = held.take(self._leases.is_open(held.leases))
-        connections = connections_of(held.leases)
-        for connection, worker, seat, attempt in np.c_[
-            connections, held.workers, held.seats, held.attempts
-        ].tolist():
-            round_.release(worker, seat, attempt, is_leaving=False, is_declined=False)
+    def suspect(self, round_: Assignment, attempt: int, seats: Bitmap) -> None:
+        """That attempt's workers get strikes if others answer for them."""
+        for connection in connections_of(self._open_holds(round_, attempt, seats).leases).tolist():
             if round_.need:
                 round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
-        return connections, held.seats
+
+    def recall(self, round_: Assignment, attempt: int, seats: Bitmap) -> tuple[Column, Column]:
+        """Takes these seats from that attempt's workers. Returns their connections, and the seats.
+
+        The leader cannot tell which of a seat's two workers is live, if both are here.
+        """
+        later = round_.holds.take(round_.holds.attempts > attempt)
+        is_live = self._leases.live[connections_of(later.leases)] == later.leases
+        seats &= ~bitmaps.of_numbers(later.seats) | bitmaps.of_numbers(later.seats[is_live])
+        held = self._open_holds(round_, attempt, seats)
+        for worker, seat in zip(held.workers.tolist(), held.seats.tolist(), strict=True):
+            round_.recall(worker, seat)
+        return connections_of(held.leases), held.seats
+
+    def _open_holds(self, round_: Assignment, attempt: int, seats: Bitmap) -> Holds:
+        holds = round_.holds
+        is_theirs = bitmaps.contains(seats, holds.seats) & (holds.attempts == attempt)
+        return holds.take(is_theirs & self._leases.is_open(holds.leases))
 
     def note_time(self, now: float) -> None:
         """A leader that loses this gateway must know which tasks had arrived."""

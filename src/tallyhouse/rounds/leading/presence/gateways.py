@@ -140,7 +140,7 @@ class Session:
         is_urgent = (
             update.start is not None or update.fills or update.outcomes or update.grant or update.needs
         )
-        if is_urgent or update.recalls or update.noted or update.claims is not None:
+        if is_urgent or update.refused or update.recalls or update.noted or update.claims is not None:
             return True
         if not self.is_bystander:
             return clock < self.has_stake_until or bool(self.late_jobs) or clock >= self.updated_at + NEWS_S

@@ -16,7 +16,8 @@ any order, any number of times, from any gateway.
 
 An attempt that never reached a worker was lost by the coordinator. Dealing that seat again keeps the number,
 and costs none of the job's `attempts`. One that was drained or handed back costs none either, but it uses up
-a number, of which a ticket has room for 64.
+a number, of which a ticket has room for 64. So does one whose seat is dealt again in order to move it: see
+moves.py.
 """
 
 from tallyhouse.rounds.replicated.state import SeatLog
@@ -56,6 +57,8 @@ class Attempts:
         self.unsent = seats  # no gateway has the seat, or has had it since it last gave it back untried
         self.redealt = 0  # more than one worker may have had it
         self.started = 0  # by a worker, in an attempt that cost nothing
+        self.moving = 0  # about to be dealt again, though their workers keep them meanwhile,
+        self.doubled = 0  # and those that have been, until one of the two has let go. Neither is logged.
         self.sent = self.reached = self.dropped = self.drained = self.handed_back = (
             0  # in the current attempt
         )
@@ -95,12 +98,14 @@ class Attempts:
     def deal(self, seats: Bitmap) -> None:
         if ended := seats & self.reached:
             self._numbers.add_one(ended)
-            self._retries.add_one(ended & ~(self.handed_back | self.drained))
+            self._retries.add_one(ended & ~(self.handed_back | self.drained | self.moving))
             self.sent &= ~ended
             self.reached &= ~ended
             self.dropped &= ~ended
             self.drained &= ~ended
             self.handed_back &= ~ended
+        self.started |= seats & self.moving
+        self.doubled = self.doubled & ~seats | seats & self.moving
         self.redealt |= seats & ~self.unsent
         self.unsent &= ~seats
 
@@ -148,6 +153,16 @@ class Attempts:
     def reach(self, seats: Bitmap) -> None:
         self.sent |= seats
         self.reached |= seats
+
+    def fail(self, seats: Bitmap) -> None:
+        """Either of two workers may have, and the other's attempt goes on."""
+        doubled, self.doubled = seats & self.doubled, self.doubled & ~seats
+        self._retries.add_one(doubled)
+        self.reach(seats & (self.sent | ~doubled))
+
+    def past(self, attempt: int, seats: Bitmap) -> Bitmap:
+        """Those of these seats that are in a later attempt."""
+        return self._numbers.at_least(attempt + 1, seats)
 
     def hand_back(self, seats: Bitmap) -> None:
         self.reach(seats)

@@ -1,73 +1,118 @@
 """Moves a seat whose task keeps asking to retry, since the limit may be that one worker's. It is pure.
 
-At its second refusal a task is cancelled and its seat is dealt again, if a worker with no seat in the round
-could take it. That costs no attempt. If the next worker answers without being refused, the first gets a
-strike, and so is benched unless it has results of its own. Under a limit that all share, a seat moves a few
-times to no effect, and then stays.
+At a task's second refusal its seat is dealt again, if a worker with no seat in the round could take it and no
+other seat needs one. That costs no attempt. The first worker keeps the seat meanwhile. It is **recalled**
+only once the next has acknowledged its own task, and only just after a refusal, so that no call is cut off
+that may be going well. It may have a seat again as soon as the round needs a worker.
+
+If the next worker answers without being refused, the first gets a strike, and so is benched unless it has
+results of its own. Under a limit that all share, a seat moves a few times to no effect, and then stays.
 
 A job that such a worker has slowed returns to full speed once several moves in a row have helped, and some
 worker is benched.
 """
 
 from collections.abc import Container, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tallyhouse.model.job import Need
-from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.rounds.leading.seating.panel_offers import PanelOffers
-from tallyhouse.wire.bitmaps import Bitmap, pack
-from tallyhouse.wire.mesh import job_of
+from tallyhouse.wire.bitmaps import Bitmap, pack, union
+from tallyhouse.wire.mesh import Update, job_of
 
+LATELY_S = 0.7  # after a refusal, by when an idle worker is known to have acknowledged the seat
 HELPED = 4  # moves in a row
 RESET_S = 60.0  # between two returns of one job to full speed
 KEPT_ROUNDS = 1024  # before those that have closed are dropped
 
 
+class _Refusal(NamedTuple):
+    """Of tasks that had been refused before."""
+
+    attempt: int
+    seats: Bitmap
+    at: float
+
+
 @dataclass(slots=True)
 class _Seats:
-    refused: Bitmap = 0  # at their present workers
-    moved: Bitmap = 0  # and neither refused nor answered since
+    refused: dict[int, Bitmap] = field(default_factory=dict)  # by attempt
+    lately: list[_Refusal] = field(default_factory=list)
+    moved: Bitmap = 0  # and neither refused at their next workers, nor answered since
 
 
 class Moves:
-    def __init__(self, open_keys: Container[int], sessions: Iterable[Session]) -> None:
-        self._open, self._sessions = open_keys, sessions
+    def __init__(self, open_keys: Container[int], rounds: OpenRounds, sessions: Iterable[Session]) -> None:
+        self._open, self._rounds, self._sessions = open_keys, rounds, sessions
         self._by_round: dict[int, _Seats] = {}
         self._tidy_at = KEPT_ROUNDS
         self._helped: dict[int, tuple[int, Need]] = {}  # by job
         self._reset_at: dict[int, float] = {}  # likewise
 
-    def note_retries(self, open_round: OpenRound, seats: Bitmap, offers: Offers | PanelOffers) -> None:
-        key, table = open_round.round.key, open_round.seats
+    def note_retries(self, open_round: OpenRound, attempt: int, seats: Bitmap, clock: float) -> None:
+        key, attempts = open_round.round.key, open_round.seats.attempts
         state = self._by_round.get(key) or self._add(key)
-        again = seats & state.refused & ~table.attempts.at_last_worker
-        state.refused |= seats
-        if state.moved & seats:
-            state.moved &= ~seats
+        before, current = state.refused.get(attempt, 0), seats & ~attempts.past(attempt, seats)
+        state.refused[attempt] = before | seats
+        attempts.reach(current)
+        if state.moved & current:
+            state.moved &= ~current
             self._helped.pop(job_of(key), None)
-        if not again:
-            return
-        labels = offers.labels(open_round)
-        promised = labels._replace(waiting=labels.waiting | state.moved & ~labels.fresh)  # each a worker
-        moving = offers.with_workers(open_round, promised, again & labels.running & ~table.attempts.spent)
-        state.refused &= ~moving
-        state.moved |= moving
-        for session in self._sessions:
-            if (share := table.shares.get(session.number)) and (theirs := share.running & moving):
-                session.next_update.recalls.append((key, pack(theirs)))
+        if seats & before:
+            state.lately.append(_Refusal(attempt, seats & before, clock))
+            self._rounds.touch([key])
+
+    def follow(
+        self, open_round: OpenRound, labels: Labels, offers: Offers | PanelOffers, clock: float
+    ) -> Bitmap:
+        """Recalls the seats that have moved, and returns those to deal again. Call it before any deal."""
+        key, table, attempts = open_round.round.key, open_round.seats, open_round.seats.attempts
+        attempts.moving = 0
+        if not (state := self._by_round.get(key)):
+            return 0
+        shares = table.shares.values()
+        with_latest = union(share.running & attempts.still_current(share.progress) for share in shares)
+        taken_over = with_latest & labels.running & attempts.reached & (attempts.doubled | ~table.failed)
+        lately, state.lately = [each for each in state.lately if each.at > clock - LATELY_S], []
+        wanted = dict.fromkeys(state.refused, 0)
+        for attempt, seats, at in lately:
+            passed = attempts.past(attempt, seats)
+            if recalled := passed & taken_over:
+                attempts.doubled &= ~recalled
+                for update in self._updates(open_round):
+                    update.recalls.append((key, attempt, pack(recalled)))
+            state.lately.append(_Refusal(attempt, seats & ~recalled, at))
+            wanted[attempt] |= seats & ~(passed & with_latest | attempts.at_last_worker | attempts.spent)
+        withdrawn = attempts.doubled & attempts.unsent
+        moving = (
+            (union(wanted.values()) | withdrawn) & labels.running & ~(table.queued | table.failed_for_good)
+        )
+        if not moving or labels.waiting:
+            return 0
+        attempts.moving = offers.with_workers(open_round, labels.trying(table.queued), moving)
+        state.moved |= attempts.moving
+        for attempt, seats in wanted.items():
+            for update in self._updates(open_round) if seats & attempts.moving else ():
+                update.refused.append((key, attempt, pack(seats & attempts.moving)))
+        return attempts.moving
 
     def note_results(self, open_round: OpenRound) -> None:
         key, table = open_round.round.key, open_round.seats
-        if (state := self._by_round.get(key)) and state.moved & table.fresh:
+        if not ((state := self._by_round.get(key)) and (state.moved | table.attempts.doubled) & table.fresh):
+            return
+        self._rounds.touch([key])  # to free the other worker
+        helped, state.moved = state.moved & table.fresh & table.attempts.sent, state.moved & ~table.fresh
+        if helped:
             count, _ = self._helped.get(job_of(key), (0, None))
-            self._helped[job_of(key)] = count + (state.moved & table.fresh).bit_count(), open_round.need
-            state.moved &= ~table.fresh
-            for session in self._sessions:
-                if session.number in table.shares:
-                    session.next_update.relieved.append(key)
+            self._helped[job_of(key)] = count + helped.bit_count(), open_round.need
+            for update in self._updates(open_round):
+                update.relieved.append(key)
 
     def reset_throttles(self, fleet: Fleet, clock: float) -> None:
         for job_id, (count, need) in list(self._helped.items()):
@@ -78,6 +123,10 @@ class Moves:
                 self._reset_at = {other: at for other, at in self._reset_at.items() if at > clock - RESET_S}
                 if self._reset_at.setdefault(job_id, clock) == clock:
                     fleet.throttles.reset(job_id)
+
+    def _updates(self, open_round: OpenRound) -> list[Update]:
+        """For the gateways that have a part in it."""
+        return [each.next_update for each in self._sessions if each.number in open_round.seats.shares]
 
     def _add(self, key: int) -> _Seats:
         if len(self._by_round) >= self._tidy_at:

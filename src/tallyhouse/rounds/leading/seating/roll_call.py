@@ -9,8 +9,8 @@ presence/missing.py. The seat stays in the base while the roll has a **spare** w
 failure in the round, that has not given its seat up, and that no other owed seat has or needs.
 
 Only names are compared, never counts. Gateways tell of their workers and of each round at different times,
-and a seat may be owed by a worker that is on no roll, since it is draining or benched. So a seat with a worker
-accounts only for one that a gateway has named as its holder.
+and a seat may be owed by a worker that is on no roll, since it is draining or benched. So a seat with a
+worker accounts only for one that a gateway has named as its holder.
 
 That includes a seat whose last task was never acknowledged, if a worker that has reconnected since is among
 those names. It may be that task's worker, back without it.
@@ -76,6 +76,14 @@ class RollCall:
             if (share := table.shares.get(session.number)) and not share.names_holders:
                 table.ask_for_holders(session.number)
                 session.next_update.fills.append(FillSeats(open_round.round.key, names_holders=True))
+
+    def readmit(self, open_round: OpenRound) -> None:
+        """The workers whose seats were recalled: see moves.py."""
+        table = open_round.seats
+        for session in self._sessions if table.attempts.started else ():
+            if (share := table.shares.get(session.number)) and share.has_recalled:
+                table.readmit(session.number)
+                session.next_update.fills.append(FillSeats(open_round.round.key, readmits=True))
 
     def free_workers(self, open_round: OpenRound) -> None:
         """Tell gateways of seats that were given out twice, and are answered. The loser can take another."""

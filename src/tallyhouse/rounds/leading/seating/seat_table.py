@@ -133,7 +133,7 @@ class SeatTable:
         if outcome == Code.SECOND_SEAT:
             self.attempts.hand_back(seats)
         elif outcome <= LAST_FAILURE:
-            self.attempts.reach(seats)
+            self.attempts.fail(seats)
             self._end(seats)
 
     def _record(self, outcome: int, seats: Bitmap) -> None:
@@ -174,6 +174,11 @@ class SeatTable:
         share.fills += 1
         share.names_holders = True
 
+    def readmit(self, session: int) -> None:
+        share = self._share(session)
+        share.fills += 1
+        share.has_recalled = False
+
     def deal(self, session: int, seats: Bitmap) -> Share:
         """The log must have this before the gateway is told, or a new leader could miscount attempts."""
         self.attempts.drained &= ~self.failed | self.retried  # a failure counts, whoever else had the seat
@@ -195,11 +200,14 @@ class SeatTable:
     def hear(self, session: int, report: RoundSeats, clock: float, witness: Witness) -> News:
         """Replace one gateway's share with its new report, and put the seats that it has lost in doubt."""
         share, attempts = self._share(session), self.attempts
-        had_queue = share.waiting or share.withdrawing or share.strangers
+        had_queue = (
+            share.waiting or share.withdrawing or share.strangers or attempts.doubled or report.has_recalled
+        )
         ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
         share.running, share.waiting = unpack(report.running), unpack(report.waiting)
         share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
         share.finished, share.holders = report.finished, report.holders
+        share.has_recalled = report.has_recalled
         self._parted &= ~share.running
         self._undated &= ~share.running
         self._ended &= ~share.running
