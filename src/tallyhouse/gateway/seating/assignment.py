@@ -66,6 +66,9 @@ class Holds(NamedTuple):
         """These as HOLDER rows."""
         return bytes(np.column_stack((self.seats[rows], self.workers[rows])).astype("<i8").tobytes())
 
+    def of(self, attempt: int, seats: Bitmap) -> bytes:
+        return self.named(bitmaps.contains(seats, self.seats) & (self.attempts == attempt))
+
     def packed(self) -> bytearray:
         return bytearray(np.concatenate(self, dtype="i8").data)
 
@@ -84,11 +87,14 @@ class _Offers(Struct, gc=False):
     drained: Bitmap = 0
     # Their workers are silent now. It is not kept, since a gateway that is cut off misjudges them.
     unheard: Bitmap = 0
+    droppers: bytes = b""  # HOLDER rows
 
-    def progress(self, attempt: int) -> Progress:
+    def progress(self, attempt: int, round_: "Assignment") -> Progress:
         unheard, self.unheard = self.unheard & ~self.reached, 0
         stages = self.sent, self.reached | unheard, self.dropped, self.handed_back, self.declined, unheard
-        return Progress(attempt, *[pack(seats) if seats else b"" for seats in (*stages, self.drained)])
+        progress = Progress(attempt, *[pack(seats) if seats else b"" for seats in (*stages, self.drained)])
+        progress.unacknowledged = self.droppers + (round_.holds.of(attempt, unheard) if unheard else b"")
+        return progress
 
 
 Absences = dict[tuple[float, bool, bool], Bitmap]  # by an Absence's time on our clock, excuse and silence
@@ -350,7 +356,7 @@ class Assignment(Struct, eq=False, gc=False):
             withdrawn=pack(self.withdrawn),
             seated=_holds.count_able(roster.table, self.rows, self.loose, able),
             zones=self._packed_zones,
-            progress=[offers.progress(attempt) for attempt, offers in self._offers.items()],
+            progress=[offers.progress(attempt, self) for attempt, offers in self._offers.items()],
             absences=[
                 *(Absence(since - zero, True, pack(unpack(seats)), True) for since, seats in missed.items()),
                 *(
@@ -404,12 +410,14 @@ class Assignment(Struct, eq=False, gc=False):
 
     def _follow_closings(self, roster: Roster, leases: Leases, now: float) -> bytes:
         """Returns the ids of the workers here that still count as seated, though they hold nothing."""
-        forgotten = -1, Closing(Cause.EXCUSED, now)
+        forgotten, before = (-1, Closing(Cause.EXCUSED, now)), self.holds
         self.rows, closed, self.loose, finished = _holds.close(
             roster.table, self.rows, leases.closings, forgotten, roster.connection_of, self._may_repeat
         )
         for (attempt, had_seat, closing), seats in closed.items():
             self._close_holds(unpack(seats), attempt, had_seat, closing)
+            if closing.cause is Cause.OWN and not had_seat:
+                self._offers_of(attempt).droppers += before.of(attempt, unpack(seats))
         return finished
 
     def _close_holds(self, seats: Bitmap, attempt: int, had_seat: bool, closing: Closing) -> None:

@@ -334,6 +334,7 @@ class SeatLog(Struct, array_like=True, gc=False):
     gone: bytes = b""  # seats whose workers had ended, or were no longer awaited
     awaited: list[tuple[float, bool, bytes]] = []  # since when, and whether their connections had closed
     started: bytes = b""
+    excused: bytes = b""
     unshared: bytes = b""  # redealt seats whose earlier workers had all let them go
 
 

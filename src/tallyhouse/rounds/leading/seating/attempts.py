@@ -18,12 +18,17 @@ An attempt that never reached a worker was lost by the coordinator. Dealing that
 and costs none of the job's `attempts`. One that was drained or handed back costs none either, but it uses up
 a number, of which a ticket has room for 64. So does one whose seat is dealt again in order to move it: see
 moves.py.
+
+An attempt is also **excused** if nothing shows that its worker let the seat down: that worker was lost with its
+gateway and has not been heard since, or it has connected again without ever having had the task.
 """
+
+import numpy as np
 
 from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
-from tallyhouse.wire.mesh import LAST_ATTEMPT, Progress
+from tallyhouse.wire.mesh import HOLDER, LAST_ATTEMPT, Progress
 
 
 class Counts:
@@ -57,6 +62,8 @@ class Attempts:
         self.unsent = seats  # no gateway has the seat, or has had it since it last gave it back untried
         self.redealt = 0  # more than one worker may have had it
         self.started = 0  # by a worker, in an attempt that cost nothing
+        self.excused = self._acknowledged = 0  # in the current attempt
+        self.unacknowledged: dict[int, tuple[int, float]] = {}  # by seat: its worker, and when that was told
         self.moving = 0  # about to be dealt again, though their workers keep them meanwhile,
         self.doubled = 0  # and those that have been, until one of the two has let go. Neither is logged.
         self.sent = self.reached = self.dropped = self.drained = self.handed_back = (
@@ -77,7 +84,7 @@ class Attempts:
         self.sent = bitmaps.union(map(unpack, log.zones.values())) & ~unpack(log.outdated)
         self.reached, self.dropped = unpack(log.reached), unpack(log.dropped)
         self.handed_back, self.drained = unpack(log.handed_back), unpack(log.drained)
-        self.started = unpack(log.started)
+        self.started, self.excused = unpack(log.started), unpack(log.excused)
 
     def to_log(self, zones: dict[str, Bitmap], version: str | None) -> SeatLog:
         return SeatLog(
@@ -93,17 +100,22 @@ class Attempts:
             handed_back=pack(self.handed_back),
             drained=pack(self.drained),
             started=pack(self.started),
+            excused=pack(self.excused),
         )
 
     def deal(self, seats: Bitmap) -> None:
         if ended := seats & self.reached:
             self._numbers.add_one(ended)
-            self._retries.add_one(ended & ~(self.handed_back | self.drained | self.moving))
+            self._retries.add_one(ended & ~(self._free | self.moving))
+            self.started |= ended & self.excused & ~self.handed_back
             self.sent &= ~ended
             self.reached &= ~ended
             self.dropped &= ~ended
             self.drained &= ~ended
             self.handed_back &= ~ended
+        self.excused &= ~seats
+        self._acknowledged &= ~seats
+        self._forget_workers(seats)
         self.started |= seats & self.moving
         self.doubled = self.doubled & ~seats | seats & self.moving
         self.redealt |= seats & ~self.unsent
@@ -134,6 +146,25 @@ class Attempts:
             self.redealt |= declined
         return before != self._stages
 
+    def note_workers(self, progress: Progress, clock: float) -> None:
+        """Those that were sent tasks, and were lost before they acknowledged them."""
+        current = self._numbers.exactly(progress.attempt, self._seats)
+        self._acknowledged |= current & unpack(progress.reached) & ~unpack(progress.unheard)
+        self._forget_workers(self._acknowledged)
+        if progress.unacknowledged:
+            unsure = current & ~self._acknowledged
+            for seat, worker in np.frombuffer(progress.unacknowledged, HOLDER).tolist():
+                if unsure >> seat & 1:
+                    self.unacknowledged.setdefault(seat, (worker, clock))
+
+    def _forget_workers(self, seats: Bitmap) -> None:
+        for seat in [seat for seat in self.unacknowledged if seats >> seat & 1]:
+            del self.unacknowledged[seat]
+
+    @property
+    def _free(self) -> Bitmap:
+        return self.handed_back | self.drained | self.excused
+
     @property
     def _stages(self) -> tuple[Bitmap, ...]:
         return (
@@ -158,6 +189,9 @@ class Attempts:
         """Either of two workers may have, and the other's attempt goes on."""
         doubled, self.doubled = seats & self.doubled, self.doubled & ~seats
         self._retries.add_one(doubled)
+        self.excused &= ~seats
+        self._acknowledged |= seats
+        self._forget_workers(seats)
         self.reach(seats & (self.sent | ~doubled))
 
     def past(self, attempt: int, seats: Bitmap) -> Bitmap:
@@ -188,7 +222,7 @@ class Attempts:
         """Seats that may not be dealt again. A job with one attempt never risks a second run."""
         if self._allowed == 1:
             return self._seats & ~self.unsent
-        last = self._retries.at_least(self._allowed - 1, self.reached & ~(self.handed_back | self.drained))
+        last = self._retries.at_least(self._allowed - 1, self.reached & ~self._free)
         return last | self._numbers.at_least(LAST_ATTEMPT, self.reached)
 
     @property

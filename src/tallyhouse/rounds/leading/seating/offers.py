@@ -106,6 +106,7 @@ class Offers:
         """Workers are counted only if some seat needs one. `doubtful` of them may not really be there."""
         if open_round.seats.fresh == open_round.seats.seats:
             return Labels(open_round.seats.fresh, 0, 0, 0, 0, 0, 0)
+        self.roll_call.returners.find_lost_tasks(whole_table(open_round), open_round.round.started)
         evidence = open_round.seats.evidence(self.sessions.outlook)
         if evidence.queued or evidence.seats & ~(evidence.taken | evidence.running | evidence.fresh):
             candidates, absentees = self._unseated(open_round)

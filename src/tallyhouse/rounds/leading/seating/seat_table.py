@@ -221,6 +221,7 @@ class SeatTable:
             self._await_unheard(unheard, report, witness)
         for progress in report.progress:
             is_for_log |= attempts.hear(witness.weigh(progress, share, clock))
+            attempts.note_workers(progress, clock)
             if self._unacknowledged:
                 self._unacknowledged &= unpack(progress.unheard) | ~unpack(progress.reached)
         lost = (ran_before | attempts.sent & ~sent_before) & ~(share.running | self.fresh)
@@ -233,6 +234,12 @@ class SeatTable:
         is_for_log = is_for_log or self.has_unlogged_waits()
         frees_seats = lost & ~attempts.reached or attempts.dropped | attempts.handed_back != given_up_before
         return News(is_for_log, bool(had_queue or share.waiting or frees_seats), lost)
+
+    def never_arrived(self, seats: Bitmap, is_sure: bool) -> None:
+        """Their workers have connected again without these tasks, so they need workers like any others."""
+        seats &= ~(self._all_shares().running | self.fresh)
+        self._unacknowledged |= seats & self.attempts.reached
+        self.attempts.excused |= seats if is_sure else 0
 
     def _await_unheard(self, seats: Bitmap, report: RoundSeats, witness: Witness) -> None:
         """For awaited seats whose workers are not live when a session first tells of them."""
