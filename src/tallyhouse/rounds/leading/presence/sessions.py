@@ -194,8 +194,9 @@ class Sessions:
             self.hearing.stop(uneven_at - UNHEARD_S, uneven_at, is_deaf=False)
         if report.rounds:
             relapsed = report.revived_at >= session.briefed_until - BEAT_S
+            stayed = session.opened_at is not None and session.opened_at < session.briefed_until
             witness = Witness(
-                session.silent_since, session.deaf_at, session.cut_off_at, self.hearing, relapsed
+                session.silent_since, session.deaf_at, session.cut_off_at, self.hearing, relapsed, stayed
             )
             self._rounds.hear(session.number, report.rounds, clock, witness)
         self._rounds.hear_retries(report.retrying)

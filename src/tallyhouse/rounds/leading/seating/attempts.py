@@ -19,8 +19,8 @@ and costs none of the job's `attempts`. One that was drained or handed back cost
 a number, of which a ticket has room for 64. So does one whose seat is dealt again in order to move it: see
 moves.py.
 
-An attempt is also **excused** if nothing shows that its worker let the seat down: that worker was lost with its
-gateway and has not been heard since, or it has connected again without ever having had the task.
+An attempt is also **excused** if nothing shows that its worker let the seat down: that worker was lost with
+its gateway and has not been heard since, or it has connected again without ever having had the task.
 """
 
 import numpy as np

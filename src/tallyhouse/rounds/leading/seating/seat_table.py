@@ -46,6 +46,7 @@ class Witness(NamedTuple):
     cut_off_at: float = -math.inf
     hearing: Hearing = Hearing()  # the cluster's
     has_relapse: bool = True  # a worker may have come back and fallen silent again, with no leader told
+    has_stayed_open: bool = True  # since it last had a leader, so no outage has hidden its workers' fates
 
     def weigh(self, progress: Progress, share: Share, clock: float) -> Progress:
         """A task whose worker fell silent before it acknowledged it may never have arrived.
@@ -113,6 +114,7 @@ class SeatTable:
         absent = gone | bitmaps.union(seats for *_, seats in logged)
         self._logged, self._undated = (absent, logged), self.seats & ~absent
         orphans = self._undated & ~(attempts.unsent | self.failed & ~self.retried)
+        attempts.excused |= orphans & ~self.fresh
         unclaimed, grace = self._undated & ~(attempts.offered | attempts.spent), waits.grace_s
         reserved.add(self._undated & ~unclaimed, clock + grace)
         reserved.add(unclaimed, min(clock + grace, max(started + grace, clock + RECONNECT_S)))
@@ -224,6 +226,9 @@ class SeatTable:
             attempts.note_workers(progress, clock)
             if self._unacknowledged:
                 self._unacknowledged &= unpack(progress.unheard) | ~unpack(progress.reached)
+        if attempts.excused:
+            witnessed = attempts.still_current(report.progress) if witness.has_stayed_open else 0
+            attempts.excused &= ~(share.running | unpack(report.ended) | witnessed)
         lost = (ran_before | attempts.sent & ~sent_before) & ~(share.running | self.fresh)
         self._verdicts.add(lost, clock - HORIZON_SLACK_S)
         if self.waits.unheard and (returned := share.running & ~ran_before):
@@ -343,6 +348,7 @@ class SeatTable:
         self.waits.await_lost(share.running | share.queued, lost_at)
         self._parted |= share.running | share.queued
         self._past_holders += share.holders
+        self.attempts.excused |= share.running & ~(self.fresh | self._ended)
         self._undated |= share.running | share.queued | share.behind_relays
         return True
 
