@@ -207,7 +207,7 @@ def no_seat_waits_for_a_lost_gateways_workers(*_):
 )
 def a_task_that_was_never_acknowledged_is_not_dealt_again(hear, table, *arguments):
     news = hear(table, *arguments)
-    table._unacknowledged = 0
+    table._unacknowledged, table.attempts.unacknowledged = 0, {}
     return news
 
 
