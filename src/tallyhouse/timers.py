@@ -19,6 +19,7 @@ FIRST_PATIENCE_S = 0.9  # for TLS and a node's welcome. A frozen node accepts TC
 MOST_PATIENCE_S = 1.8  # but so does a crowded one, so this grows once every node has failed
 LEAST_PATIENCE_S = 0.4  # so a connection that closes sooner was not given up for want of a welcome
 FIRST_PAUSE_S = 0.3  # at most, before the next attempt, so that a crowd's handshakes are spread out
+BROKEN_PAUSE_S = 0.1  # the same after a connection broke, so that even a round of 2 s waits long enough
 MOST_PAUSE_S = 0.6
 MOST_BAD_NODES = 2  # of five, that may be frozen while the cluster serves. They share the patience above.
 GREETING_S = 0.2  # for a healthy node to be reached
@@ -57,4 +58,5 @@ assert CONNECT_S <= FIRST_PATIENCE_S / MOST_BAD_NODES, (
 assert LEAST_PATIENCE_S < FIRST_PATIENCE_S / MOST_BAD_NODES
 assert MOST_PAUSE_S <= MOST_PATIENCE_S / MOST_BAD_NODES, "and so must one that refuses"
 assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back at its node"
+assert default_patience_s(ANSWER_S) / 2 >= BROKEN_PAUSE_S, "and has knocked within a short round's patience"
 assert GATEWAY_BEAT_S + BEAT_S < GATEWAY_SILENT_S, "a worker does not leave a gateway that is on time"

@@ -90,7 +90,7 @@ def test_from_a_frozen_relay(size):
 
 
 @clusters
-def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_over_a_second_and_more(size):
+def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_within_a_short_rounds_patience(size):
     left_at = []
     for seed in SEEDS:
         trip = Trip(seed, size, "/run/relay.sock")
@@ -103,7 +103,8 @@ def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_over_a_second_and
             trip.fail_one_dial()
         left_at.append(trip.dialer.dial.at)
         trip.assert_back_in_time(None, 0.0)
-    assert max(Counter(int(at / 0.3) for at in left_at).values()) < len(SEEDS) / 3
+    assert max(left_at) <= 0.1
+    assert max(Counter(int(at / 0.02) for at in left_at).values()) < len(SEEDS) / 3
 
 
 @clusters
@@ -230,3 +231,15 @@ def test_to_a_cluster_that_has_moved_to_a_node_which_only_its_profile_lists():
     del trip.faults["z"]
     trip.assert_back_in_time(Lost(), trip.now, grace_s=60)
     assert trip.dialer.dial.node == "z"
+
+
+@clusters
+def test_a_killed_nodes_workers_dial_another_within_a_short_rounds_patience(size):
+    for seed in SEEDS:
+        trip = Trip(seed, size, None)
+        trip.work_on_a_node()
+        trip.faults[node := trip.dialer.dial.node], killed_at = "refusing", trip.now
+        trip.dialer.failed(Broken(), killed_at)
+        first_at = trip.dialer.dial.at
+        second = trip.dialer.failed(Unavailable(), first_at)
+        assert second.node != node and second.at <= killed_at + 0.1
