@@ -54,18 +54,29 @@ def test_one_spare_with_every_tag_takes_one_seat_and_the_other_stays():
     assert sealed(bench) == [{"fresh": 2}]
 
 
+@pytest.mark.parametrize("patience", [0.2, 3])
 @pytest.mark.parametrize("node", "ab")
-def test_no_seat_is_taken_for_a_worker_that_has_just_died(node):
-    bench = Bench(fanout=1, deadline=30)
-    [judge] = bench.hire("a")
+def test_no_seat_is_lost_to_a_worker_that_has_just_died(node, patience):
+    bench = Bench(fanout=4, floor=0.25, deadline=30, patience=patience)
+    [judge], _ = bench.hire("a"), bench.hire("abc", work_s=0)
     bench.submit()
     [spare] = bench.hire(node)
     spare.freeze()
-    for _ in range(20):
-        refuse(bench, judge)
-    judge.answer()
-    bench.run(0.2)
-    assert (len(judge.tasks), sealed(bench)) == (1, [{"fresh": 1}])
+    refuse(bench, judge), refuse(bench, judge)
+    judge.work_s = 0
+    bench.run(5)
+    assert sealed(bench) == [{"fresh": 4}]
+
+
+def test_a_worker_that_comes_free_later_does_not_repeat_a_call_that_may_be_going_well():
+    bench, spare = with_a_busy_spare()
+    [judge] = bench.hire("a")
+    bench.submit()
+    refuse(bench, judge), refuse(bench, judge)
+    bench.run(0.3)
+    spare.answer()
+    bench.run(1)
+    assert (len(spare.tasks), bench.labels()) == (1, {"running": 1})
 
 
 @pytest.mark.parametrize("value", [FAIL, ABSTAIN, None])
@@ -73,7 +84,8 @@ def test_a_call_that_is_going_well_is_not_cut_off_for_a_worker_that_comes_free(v
     bench, spare = with_a_busy_spare()
     [judge] = bench.hire("a")
     bench.submit(key="k")
-    refuse(bench, judge), refuse(bench, judge)
+    for _ in range(5):
+        refuse(bench, judge)
     bench.run(5)
     spare.answer()
     bench.run(1)
@@ -133,7 +145,11 @@ def test_both_workers_failures_use_attempts():
     [judge] = bench.hire("a", value=FAIL)
     bench.submit()
     others = bench.hire("bbb", value=FAIL, work_s=1)
-    refuse(bench, judge), refuse(bench, judge)
+    refuse(bench, judge)
+    bench.nodes["b"].lag()  # so that the judge is not recalled
+    refuse(bench, judge)
     judge.answer()
+    bench.run(0.05)
+    bench.nodes["b"].recover()
     bench.run(5)
     assert (sum(len(each.tasks) for each in others), sealed(bench)) == (1, [{"failed": 1}])

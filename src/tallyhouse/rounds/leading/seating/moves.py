@@ -1,9 +1,12 @@
 """Moves a seat whose task keeps asking to retry, since the limit may be that one worker's. It is pure.
 
 At a task's second refusal its seat is dealt again, if a worker with no seat in the round could take it and no
-other seat needs one. That costs no attempt. The first worker keeps the seat meanwhile. It is **recalled**
-only once the next has acknowledged its own task, and only just after a refusal, so that no call is cut off
-that may be going well. It may have a seat again as soon as the round needs a worker.
+other seat needs one. That costs no attempt. The first worker keeps the seat until the next has been given it,
+and is then **recalled**. It may have a seat again as soon as the round needs a worker.
+
+A refused task rests, and then calls again. So that no call is cut off, or paid for twice, the seat is on
+offer and its worker is recalled only just after a refusal. The offer stands for longer once there have been
+many.
 
 If the next worker answers without being refused, the first gets a strike, and so is benched unless it has
 results of its own. Under a limit that all share, a seat moves a few times to no effect, and then stays.
@@ -20,13 +23,16 @@ from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.seating.attempts import Counts
 from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.rounds.leading.seating.panel_offers import PanelOffers
 from tallyhouse.wire.bitmaps import Bitmap, pack, union
-from tallyhouse.wire.mesh import Update, job_of
+from tallyhouse.wire.mesh import FillSeats, Update, job_of
 
-LATELY_S = 0.7  # after a refusal, by when an idle worker is known to have acknowledged the seat
+OFFERED_S = 0.2  # after a refusal,
+RECALLED_S = 0.45  # by when the leader has heard whether the offer was taken
+MANY_REFUSALS = 5
 HELPED = 4  # moves in a row
 RESET_S = 60.0  # between two returns of one job to full speed
 KEPT_ROUNDS = 1024  # before those that have closed are dropped
@@ -42,7 +48,7 @@ class _Refusal(NamedTuple):
 
 @dataclass(slots=True)
 class _Seats:
-    refused: dict[int, Bitmap] = field(default_factory=dict)  # by attempt
+    refused: dict[int, Counts] = field(default_factory=dict)  # by attempt
     lately: list[_Refusal] = field(default_factory=list)
     moved: Bitmap = 0  # and neither refused at their next workers, nor answered since
 
@@ -58,14 +64,17 @@ class Moves:
     def note_retries(self, open_round: OpenRound, attempt: int, seats: Bitmap, clock: float) -> None:
         key, attempts = open_round.round.key, open_round.seats.attempts
         state = self._by_round.get(key) or self._add(key)
-        before, current = state.refused.get(attempt, 0), seats & ~attempts.past(attempt, seats)
-        state.refused[attempt] = before | seats
+        refused, current = (
+            state.refused.setdefault(attempt, Counts([])),
+            seats & ~attempts.past(attempt, seats),
+        )
+        refused.add_one(seats & ~refused.at_least(MANY_REFUSALS, seats))
         attempts.reach(current)
         if state.moved & current:
             state.moved &= ~current
             self._helped.pop(job_of(key), None)
-        if seats & before:
-            state.lately.append(_Refusal(attempt, seats & before, clock))
+        if again := refused.at_least(2, seats):
+            state.lately.append(_Refusal(attempt, again, clock))
             self._rounds.touch([key])
 
     def follow(
@@ -78,8 +87,8 @@ class Moves:
             return 0
         shares = table.shares.values()
         with_latest = union(share.running & attempts.still_current(share.progress) for share in shares)
-        taken_over = with_latest & labels.running & attempts.reached & (attempts.doubled | ~table.failed)
-        lately, state.lately = [each for each in state.lately if each.at > clock - LATELY_S], []
+        taken_over = with_latest & labels.running & (attempts.doubled | ~table.failed)
+        lately, state.lately = [each for each in state.lately if each.at > clock - RECALLED_S], []
         wanted = dict.fromkeys(state.refused, 0)
         for attempt, seats, at in lately:
             passed = attempts.past(attempt, seats)
@@ -88,11 +97,14 @@ class Moves:
                 for update in self._updates(open_round):
                     update.recalls.append((key, attempt, pack(recalled)))
             state.lately.append(_Refusal(attempt, seats & ~recalled, at))
-            wanted[attempt] |= seats & ~(passed & with_latest | attempts.at_last_worker | attempts.spent)
-        withdrawn = attempts.doubled & attempts.unsent
-        moving = (
-            (union(wanted.values()) | withdrawn) & labels.running & ~(table.queued | table.failed_for_good)
-        )
+            if clock < at + OFFERED_S:
+                self._rounds.look_again(open_round, at + OFFERED_S)
+                wanted[attempt] |= seats & ~(passed & with_latest)
+        offered = union(wanted.values())
+        standing = union(each.at_least(MANY_REFUSALS, table.seats) for each in state.refused.values())
+        self._withdraw(open_round, attempts.doubled & labels.running & ~(offered | standing), clock)
+        staying = attempts.at_last_worker & attempts.sent | attempts.spent | table.failed_for_good
+        moving = offered & labels.running & ~(table.queued | staying)
         if not moving or labels.waiting:
             return 0
         attempts.moving = offers.with_workers(open_round, labels.trying(table.queued), moving)
@@ -123,6 +135,13 @@ class Moves:
                 self._reset_at = {other: at for other, at in self._reset_at.items() if at > clock - RESET_S}
                 if self._reset_at.setdefault(job_id, clock) == clock:
                     fleet.throttles.reset(job_id)
+
+    def _withdraw(self, open_round: OpenRound, seats: Bitmap, clock: float) -> None:
+        for session in self._sessions if seats else ():
+            share = open_round.seats.shares.get(session.number)
+            if share and (theirs := seats & share.queued & ~share.withdrawing):
+                open_round.seats.withdraw(session.number, theirs, clock)
+                session.next_update.fills.append(FillSeats(open_round.round.key, withdraw=pack(theirs)))
 
     def _updates(self, open_round: OpenRound) -> list[Update]:
         """For the gateways that have a part in it."""

@@ -9,6 +9,7 @@ A returner's last connection may have been half open, and have been sent tasks. 
 """
 
 import itertools
+import math
 from collections import defaultdict, deque
 from typing import NamedTuple
 
@@ -55,7 +56,8 @@ class Returners:
         """A worker that came long before it was missed may have been ended by the task after all."""
         began = started - HALF_OPEN_S
         for seat, (worker, missed_at) in table.attempts.unacknowledged.items():
-            if (came_at := self._came_at.get(worker, began)) > began:
+            came_at, was_moved = self._came_at.get(worker, -math.inf), table.attempts.started >> seat & 1
+            if came_at > began or was_moved:
                 table.never_arrived(1 << seat, is_sure=came_at > missed_at - HALF_OPEN_S)
 
     def counted_twice(self, clock: float) -> int:

@@ -43,7 +43,8 @@ class RollCall:
     def check(self, seating: Seating, labels: Labels) -> Labels:
         table = seating.seats
         retried = labels.failed & table.attempts.retried & ~table.failed_for_good
-        untaken = labels.unoffered | (labels.silent | retried) & ~table.attempts.taken
+        lost = labels.silent | retried
+        untaken = labels.unoffered | (lost and lost & ~whole_table(seating).taken(self._sessions.outlook))
         unconfirmed = labels.silent and labels.silent & table.unconfirmed & ~untaken
         if unconfirmed and not len(returners := self.returners.since(seating.round.started)):
             unconfirmed = 0
