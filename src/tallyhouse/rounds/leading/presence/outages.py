@@ -19,6 +19,7 @@ class Outages:
     def __init__(self, is_founding: bool) -> None:
         self.service = Service()
         self._is_founding = is_founding
+        self._founded_by = -math.inf
 
     def hear(self, earlier: Service) -> None:
         if earlier.open_at > self.service.open_at:
@@ -38,7 +39,9 @@ class Outages:
             return -math.inf if self._is_founding else max(times[-1], lost_at) + LONGEST_GRACE_S
         since, (open_at, resumed_at) = times[most], self.service
         if self._is_founding:
-            self._is_founding, open_at = False, since + FOUNDING_S
+            self._is_founding, self._founded_by, open_at = False, since + FOUNDING_S, since
+        if since <= self._founded_by and lost_at == -math.inf:  # so no worker has had to find its way back
+            open_at = max(open_at, since)
         if since > open_at:
             if not all(session.reports for session in sessions):  # the rest may have been open all along
                 return since + LONGEST_GRACE_S
