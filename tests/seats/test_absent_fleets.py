@@ -55,3 +55,35 @@ def test_a_queue_starts_once_its_workers_patience_has_run_out():
         worker.freeze()
     bench.run(4 + 6)
     assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 9
+
+
+def drain(bench, workers):
+    for worker in workers:
+        worker.core.drain(bench.now)
+    bench.run(0.5)
+    end(bench, workers, 1)
+
+
+def end(bench, workers, gap_s=4):
+    for worker in workers:
+        worker.hang_up()
+    bench.run(gap_s)
+
+
+@pytest.mark.parametrize("fields", [{}, {"version": "v1"}, {"panel": {"t": 1}}])
+@pytest.mark.parametrize("stop", [drain, end])
+def test_a_restart_of_the_workers_spoils_no_backlog(stop, fields):
+    bench, kind = Bench(fanout=1, deadline=8, **fields), {"version": "v1", "tags": ["t"]}
+    workers = bench.hire("abc", work_s=0.3, slots=2, **kind)
+    bench.submit(200)
+    bench.run(0.5)
+    stop(bench, workers)
+    bench.hire("abc", work_s=0.3, slots=2, **kind)
+    bench.run(12)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 200
+
+
+def test_a_long_queue_seals_short_once_its_workers_have_gone_for_good():
+    bench, workers = busy_fleet(200)
+    end(bench, workers, 3 + 3 + 6 + 0.5)
+    assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 199

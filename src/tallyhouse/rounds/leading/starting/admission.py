@@ -14,6 +14,7 @@ a round as soon as one of these holds:
 
 Workers that are awaited do exist, and the job's open rounds have their slots. So while its floor needs them,
 it has no more rounds start. Otherwise its whole queue would, and their deadlines would pass in line.
+For the same reason only a few start just after its workers have ended, as they do in a restart.
 
 A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
 another line is ahead of it: see rivals.py.
@@ -48,10 +49,12 @@ from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, R
 from tallyhouse.rounds.leading.starting.schedule import may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
+    RESTART_ROUNDS,
     has_room,
     has_slots_to_spare,
     has_spare_time,
     has_waited_enough,
+    may_be_restarting,
     needed_of,
     seats_lacking,
 )
@@ -349,7 +352,7 @@ class Admission:
             return None
         if self._overload.holds_back(job.spec):
             return None
-        has_rounds = job.open_count or self._opened_by_job[job.id]
+        open_count = job.open_count + self._opened_by_job[job.id]
         for need in choices:
             wants, may_open = [], True
             for tag, part in _parts(need):
@@ -357,7 +360,7 @@ class Admission:
                 demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
                 ahead, crowd = self._standing(job, part, line, needed_of(specs[tag], supply))
-                if has_rounds and self._fleet.is_away(specs[tag], part):
+                if open_count >= self._most_open(job, tag, part):
                     may_open = False
                 elif ahead:
                     may_open &= has_slots_to_spare(specs[tag], supply, demand, crowd, ahead)
@@ -376,6 +379,14 @@ class Admission:
                 return Open(job.id, clock, live, need.version)
         return None
 
+    def _most_open(self, job: Job, tag: str, need: Need) -> float:
+        """Rounds, as far as a lack of that tag's workers bounds them."""
+        spec, line = _specs(job.spec)[tag], self._lines.get(job.spec.need.untimed)
+        if self._fleet.is_away(spec, need):
+            return 1
+        is_restart = line and may_be_restarting(spec, self._fleet.total(need), line.flows[tag], self._clock)
+        return RESTART_ROUNDS if is_restart else math.inf
+
     def _open_more(self, job: Job, need: Need, line: Line) -> int:
         """How many small rounds a head opens with the one that it just has: its part of those that fit."""
         spec, opened = job.spec, self._opened_by_job[job.id] + 1
@@ -383,12 +394,9 @@ class Admission:
         claims = (rival.claim for rival in self._rivals_of(job, need))  # some are for its own waiting seats
         is_contested = any(claim.job or claim.priority > spec.priority for claim in claims)
         is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_contested)
-        if (
-            demand is None
-            or not is_plain
-            or self._fleet.throttles.paces(job)
-            or self._fleet.is_away(spec, need)
-        ):
+        if demand is None or not is_plain:
+            return 0
+        if self._fleet.throttles.paces(job) or self._most_open(job, "", need) < math.inf:
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         most = int(

@@ -1,0 +1,22 @@
+# Bug 524: a restart of the workers opened a job's whole queue
+
+**Found by** an independent model tester who tried public reports of other systems' failures.
+
+**How it showed.** Workers were stopped and replaced. A job spent 933 on a budget of 200, started 92 tasks in a second at `rate=5`, and sealed 374 of 2,000 inputs short beside live workers.
+
+**Cause.** Only free slots bounded how many rounds opened, and a round with no workers needs none. Budget and rate were tested only at the opening. The next workers then got every seat at once.
+
+**Fix.** There are two rules.
+
+- A round that starts without its floor of workers has been let in for none of its vacant seats. `starting/late_seats.py` lets those go in order, as slots come free, at the rate and within the budget.
+  That also covers a queue that is filled before any worker exists, a fleet that shrinks to one worker, a panel that lacks one tag, and a new leader.
+- Just after a backlog loses its floor of workers, at most 32 of its rounds are open. That lasts for the patience and 3 s.
+
+**What was weighed.** Promise 3 says that an input does not wait for workers that do not exist, while a restart looks just like that for a moment. So inputs go on starting, and the bound has an end.
+Putting unstarted rounds back in the queue when workers come would keep both to the letter, but an opening is logged and cannot be undone.
+
+**What is left.** If the workers stay away for longer, the whole queue starts, as promise 3 asks. Those that the next workers cannot reach by the deadline then seal short. The budget and the rate still hold.
+
+**Tests.** `tests/seats/test_late_seats.py`, and the last two in `tests/seats/test_absent_fleets.py`.
+
+**Cost.** When workers go for good, inputs past the first 32 start up to the patience and 3 s later. A round that had no workers, and meets a spent budget, seals short at its deadline unless the budget is raised.
