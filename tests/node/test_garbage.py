@@ -7,10 +7,12 @@ import weakref
 import pytest
 
 from tallyhouse.node import garbage
+from tests.rounds.test_many_open_rounds import with_open_rounds
 
 FREED_BY_A_THREAD = """
 import asyncio, psutil
-from tallyhouse.node import garbage, process
+from tallyhouse.node import garbage
+from tests.rounds.test_many_open_rounds import with_open_rounds, process
 
 async def main():
     before = psutil.Process().memory_info().rss
@@ -57,3 +59,18 @@ def test_young_cycles_go_soon_and_old_ones_once_the_heap_has_grown(monkeypatch, 
 
 def test_a_trim_returns_what_another_thread_has_freed():
     assert int(subprocess.check_output([sys.executable, "-c", FREED_BY_A_THREAD])) < 4_000_000
+
+
+def test_open_rounds_with_seat_tables_set_off_no_search_of_the_whole_heap(monkeypatch):
+    searched, collector = [], garbage._Collector()
+    before, blocks = sys.getallocatedblocks(), sys.getallocatedblocks
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: blocks() - before + 1000)  # a process of its own
+    monkeypatch.setattr(gc, "collect", lambda generation=2: searched.append(generation))
+    monkeypatch.setattr(garbage, "_open_rounds", [])
+    collector._collect(0)
+    rounds = with_open_rounds(2000).shard.leader.rounds
+    assert all(rounds[key].seats for key in list(rounds))
+    garbage.allow_for(rounds.__len__)
+    for now in 1, 2 * garbage.LEAK_S:
+        collector._collect(now)
+    assert searched == [2, 0, 0]

@@ -5,6 +5,7 @@ the last one. That stalled a loop for up to 60 ms just when it was most needed.
 
 A search of the whole heap cannot be split. Quiet rounds are hidden from it, so 100,000 take about 60 ms. Seat
 tables are not, so a large heap is searched only if it has stayed over the mark for so long that it may leak.
+The mark rises with the open rounds, so a leader's own work never sets off such a search.
 """
 
 import asyncio
@@ -12,17 +13,26 @@ import ctypes
 import gc
 import math
 import sys
+from collections.abc import Callable
 from time import monotonic
 
 YOUNG_S = 1.0
 BURST_OBJECTS = 30_000  # new ones, which are searched at once, as more would take over 10 ms
 GROWTH = 2  # of the heap, before all of it is searched; little here makes cycles that last
 SMALL_BLOCKS = 600_000  # a heap that takes about 40 ms to search
+ROUND_BLOCKS = 64  # that an open round with a seat table takes
 LEAK_S = 3600.0
 BUSY_S = 0.005  # a loop that is this late with a timer has better things to do,
 MOST_PUT_OFF = 4  # but only so many times in a row
 TRIM_S = 60.0
 _NEVER = 2**31 - 1
+
+_open_rounds: list[Callable[[], int]] = []
+
+
+def allow_for(open_rounds: Callable[[], int]) -> None:
+    """The memory of so many is not garbage."""
+    _open_rounds.append(open_rounds)
 
 
 def collect_steadily() -> None:
@@ -45,7 +55,7 @@ class _Collector:
 
     def _collect(self, now: float) -> None:
         blocks = sys.getallocatedblocks()
-        has_grown = blocks > GROWTH * self._blocks
+        has_grown = blocks > GROWTH * (self._blocks + ROUND_BLOCKS * sum(count() for count in _open_rounds))
         self._grown_since = min(self._grown_since, now) if has_grown else math.inf
         if has_grown and (blocks < SMALL_BLOCKS or now > self._grown_since + LEAK_S or not self._blocks):
             gc.collect()

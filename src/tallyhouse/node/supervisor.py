@@ -21,6 +21,7 @@ from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PO
 from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
+from tallyhouse.node.garbage import allow_for
 from tallyhouse.node.lock import locked
 from tallyhouse.node.logs import log_as
 from tallyhouse.node.old_view import judge_old_view
@@ -76,9 +77,10 @@ def _wanted(config: NodeConfig, gateways: int) -> dict[str, Main]:
         return lambda config, stop: main(config, stop, number)
 
     serve_workers = partial(gateway.main, siblings=gateways)
+    serve_group = partial(replica.main, allow_for=allow_for)
     return {
         "porter": porter.main,
-        **{f"replica-{group}": numbered(replica.main, group) for group in _groups(config)},
+        **{f"replica-{group}": numbered(serve_group, group) for group in _groups(config)},
         **{f"gateway-{index}": numbered(serve_workers, index) for index in range(gateways)},
         "front": front.main,
         "watcher": watcher.main,

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from math import inf
 from time import monotonic
 from typing import Any, get_args
@@ -283,8 +283,16 @@ def _refusal_of(greeting: Greeting, view: View) -> Unauthorized | None:
     )
 
 
-async def main(config: NodeConfig, stop: asyncio.Event, group: int) -> None:
+async def main(
+    config: NodeConfig,
+    stop: asyncio.Event,
+    group: int,
+    allow_for: Callable[[Callable[[], int]], None] = lambda open_rounds: None,
+) -> None:
+    """`allow_for` is the garbage collector's."""
     server = Server(config, group)
+    if isinstance(app := server.app, ShardApp):
+        allow_for(lambda: len(app.service.machine.open))
     listener = listen_as_group(config.listen(REPLICA_PORT), group, config.server_tls(), server)
     async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat(), server.probe()):
         await stop.wait()
