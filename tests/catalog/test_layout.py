@@ -127,3 +127,13 @@ def test_any_changes_settle_evenly(names, changes):
     view = settle(view)
     assert len(view.groups) > len(view.nodes)
     assert_even(view)
+
+
+def test_a_node_that_is_heard_but_never_joins_can_be_removed():
+    view = add(founded("abc", shards=4), "d")
+    view = layout.step(view, set("abcd"), set(), set(range(5)), {})
+    stuck = set(view.joining)
+    assert stuck
+    view = layout.step(layout.remove(view, "d"), set("abcd"), set(), set(range(5)) - stuck, {})
+    assert all(sorted(nodes) == list("abc") for nodes in view.groups)
+    assert "d" not in settle(view).nodes

@@ -11,8 +11,7 @@ from tests.rounds.test_many_open_rounds import with_open_rounds
 
 FREED_BY_A_THREAD = """
 import asyncio, psutil
-from tallyhouse.node import garbage
-from tests.rounds.test_many_open_rounds import with_open_rounds, process
+from tallyhouse.node import garbage, process
 
 async def main():
     before = psutil.Process().memory_info().rss

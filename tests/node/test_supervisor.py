@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import json
 import os
 import resource
@@ -15,9 +16,10 @@ import pytest
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_node
 from tallyhouse.config.profile import load_profile
-from tallyhouse.errors import Unavailable
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.gateway.crowding import DIRECT_CONNECTIONS, FIRST_GATEWAYS
 from tallyhouse.model.view import CATALOG, HTTP_PORT, WORKER_PORT
+from tallyhouse.node import supervisor
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.api import AddNode, RemoveNode
@@ -181,3 +183,17 @@ def test_a_local_cluster_is_ready_only_when_its_ports_accept_together(tmp_path, 
         monkeypatch.setattr("tallyhouse.node.local._accepts", accepts)
         cluster.wait()
         assert tries.count(http) == tries.count(workers) == 3
+
+
+def test_a_node_with_no_replica_yet_does_not_start_on_a_full_disk(tmp_path, monkeypatch):
+    def fsync(file):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    cluster = LocalCluster(tmp_path / "cluster", nodes=4, shards=1)
+    try:
+        monkeypatch.setattr(supervisor, "_groups", lambda config: [])
+        monkeypatch.setattr(os, "fsync", fsync)
+        with pytest.raises(Invalid, match="No space left"):
+            supervisor._prepare(cluster.config("d"))
+    finally:
+        cluster.stop()

@@ -125,11 +125,12 @@ class _Plan:
         return nodes
 
     def vacate(self) -> None:
-        """A dead node's groups are never sound, so its replicas are replaced without waiting for that."""
+        """A group is never sound with a node that is dead or cannot join, so those do not wait for that."""
         for group, nodes in enumerate(self.groups):
             for node in [node for node in nodes if self._nodes[node].leaving]:
                 spare = [other for other in self._takers if other not in nodes]
-                if spare and (group in self._movable or node not in self._up):
+                may_be_stuck = node not in self._up or node in self.joining.get(group, ())
+                if spare and (group in self._movable or may_be_stuck):
                     self._move(group, node, min(spare, key=self._burden))
 
     def spread_replicas(self) -> None:

@@ -7,6 +7,7 @@ To stay safe to fork it has no threads, sockets or event loop; a child follows t
 import logging
 import os
 import signal
+import tempfile
 from asyncio import Event
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -118,9 +119,22 @@ def _prepare(config: NodeConfig) -> None:
     for folder in config.data, config.marks:
         if not os.access(folder, os.R_OK | os.W_OK | os.X_OK):
             raise Invalid(f"this user cannot write to {folder}")
+    listed = config.view().nodes.get(config.name)
+    if not _groups(config) and (listed is None or listed.replicas):
+        _check_room(config)
     _sync_given_files(config)
     with suppress(OSError):  # the disk is failing, and says so elsewhere
         judge_old_view(config)
+
+
+def _check_room(config: NodeConfig) -> None:
+    """With no replica to report a full disk, the node would be given some, and never start them."""
+    try:
+        with tempfile.TemporaryFile(dir=config.data, buffering=0) as trial:
+            trial.write(bytes(1))
+            os.fsync(trial)
+    except OSError as error:
+        raise Invalid(f"cannot write to {config.data}: {error.strerror}") from None
 
 
 def _choose_address(config: NodeConfig) -> bool:
