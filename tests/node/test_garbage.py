@@ -19,6 +19,7 @@ async def main():
     garbage.trim_steadily()
     print(psutil.Process().memory_info().rss - before)
 
+process.keep_one_arena()
 process._tune()
 asyncio.run(main())
 """
