@@ -119,6 +119,7 @@ class Machine:
         if entry.clock // SWEEP_S != self.clock // SWEEP_S:
             for job in self.jobs.values():
                 job.stamps.sweep()
+                notes.sweep(job, entry)
         self.clock = entry.clock
         self.jobs.follow_format(entry.format)
         self.settled, self.jobs.stopped, self.just_opened = self.seq, [], []

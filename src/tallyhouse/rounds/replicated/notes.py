@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model.notes import added
+from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.state import Account, Job, Saved
 from tallyhouse.wire.mesh import SeatNote, job_of
 from tallyhouse.wire.worker import ACCOUNT_S, Note
@@ -34,6 +35,13 @@ def record(machine: "Machine", notes: list[SeatNote]) -> None:
             if supersedes(each, states.get(each.seat)):
                 states[each.seat] = saved_by(each)
         round_.asked = replace(round_.asked, saved=states)
+
+
+def sweep(job: Job, entry: Entry) -> None:
+    """Forgets the accounts that no worker will send again, even if the job never spends any more."""
+    too_old = entry.clock - 2 * ACCOUNT_S
+    if entry.format > 6 and job.accounts and next(iter(job.accounts.values())).at < too_old:
+        job.accounts = {worker: each for worker, each in job.accounts.items() if each.at >= too_old}
 
 
 def saved_by(each: SeatNote) -> Saved:
