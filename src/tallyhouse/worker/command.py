@@ -35,6 +35,7 @@ _LOG_LINE_BYTES = 1 << 20
 _LAST_LOGS_S = 0.2
 _LONGEST_RETRY_S = 1e9
 _TASK_FIELDS = "job", "key", "round", "seat", "seed", "remaining", "draining", "attempt", "meta"
+_FAILURES = "retry", "error", "abstain"
 _RECENT_TASKS = 8  # of one process, whose spend may follow their replies
 _FORMS = 'one line with {"value": ...}, {"error": "..."}, {"abstain": "..."} or {"retry": SECONDS}'
 
@@ -131,7 +132,7 @@ class Lines:
         result = _result_of(reply)
         if reply.keys() & {"save", "spend"}:
             self._note(reply, result, line)
-            if result is None:
+            if result is None and "value" not in reply and not _failures_in(reply):
                 return None
         if not self.goes_on:
             raise _unexpected(line, "nothing after its reply")
@@ -169,13 +170,17 @@ class Lines:
             raise Invalid(fault)
 
 
+def _failures_in(reply: dict[str, object]) -> dict[str, object]:
+    """Those that are set. An empty object is, since JavaScript and Go write an error as one."""
+    return {name: reply[name] for name in _FAILURES if reply.get(name) not in (None, "", 0)}
+
+
 def _result_of(reply: dict[str, object]) -> Result | None:
-    """Some languages write every field, so beside a value one that is empty, false or 0 is not set.
+    """Some languages write every field, so beside a value one that is "", false or 0 is not set.
 
     Others write null for what is not set. So where only one field is not null, that one is meant.
     """
-    said = {name: reply[name] for name in ("retry", "error", "abstain") if reply.get(name)}
-    written = sum(reply.get(name) is not None for name in ("retry", "error", "abstain"))
+    said, written = _failures_in(reply), sum(reply.get(name) is not None for name in _FAILURES)
     if "value" in reply and (said or reply["value"] is not None or written > 1):
         reply = {"value": reply["value"], **said}
     match reply:
