@@ -19,6 +19,8 @@ from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.replica.starvation import burden_s
 from tallyhouse.rounds import regrouping
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
+from tallyhouse.rounds.replicated.keeping.retention import Retention
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, Origin, disowned_above
 from tallyhouse.wire.history import Record, one_by_one
@@ -71,6 +73,10 @@ class StoredShard(Shard):
     def _refuse_if(is_astray: bool) -> None:
         if is_astray:
             raise NotLeader("this replica's state differs from its shard's")
+
+    def keeping(self) -> Retention:
+        """A state that is astray lets nothing expire."""
+        return Retention(Machine() if self.is_astray else self.machine)
 
     def snapshot(self) -> Callable[[], memoryview]:
         self.store()

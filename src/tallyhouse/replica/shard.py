@@ -132,7 +132,7 @@ class ShardApp(App):
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_astray
-        shard.anchor, shard.recent = self._anchor, RecentSeals()
+        shard.anchor, shard.recent, self.archive.keeping = self._anchor, RecentSeals(), shard.keeping
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
         self._sounding = Sounding(replica)

@@ -21,7 +21,18 @@ from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
 from tallyhouse.storage.history_strays import Strays
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
-from tallyhouse.wire.history import Copy, HistoryCall, HistoryReply, Record, Records, Row, Spans, one_by_one
+from tallyhouse.wire.history import (
+    AS_STORED,
+    Copy,
+    HistoryCall,
+    HistoryReply,
+    Keeping,
+    Record,
+    Records,
+    Row,
+    Spans,
+    one_by_one,
+)
 
 __all__ = ["History", "Record"]
 
@@ -139,7 +150,7 @@ class History:
         with self._lock:
             return spans.gaps(spans.union(self._stored, self._queued, self._shed), self._logged)
 
-    def write(self, now: float) -> bool:
+    def write(self, now: float, keeping: Keeping = AS_STORED) -> bool:
         """Sync what was added, and delete or wipe some of what must go. Returns whether more is due."""
 
         def store(file: HistoryFile) -> None:
@@ -148,7 +159,7 @@ class History:
 
         def shrink(file: HistoryFile) -> bool:
             step = history_work.Step(file)
-            history_work.expire(step, now)
+            history_work.expire(step, now, keeping)
             if step.rows:
                 self._commit(file)
             if file.state.unwiped:  # after every step, since nothing else empties the WAL during a wipe

@@ -18,11 +18,11 @@ from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
 from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
-from tallyhouse.storage.history_packs import PACKS_SCHEMA, Packs, packed
+from tallyhouse.storage.history_packs import PACKS_SCHEMA, Pack, Packs, packed
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
-from tallyhouse.wire.history import DROP, Record, Records, Row, Spans
+from tallyhouse.wire.history import DROP, Keeping, Record, Records, Row, Spans
 
 VERSION = 4
 PAGE_ROWS = 256
@@ -251,10 +251,11 @@ class HistoryFile:
             raise Damaged("the expiry index is wrong")
         return row
 
-    def delete_small_due(self, now: float, limit: int) -> int:
+    def delete_small_due(self, now: float, limit: int, keeping: Keeping) -> int:
         """Of the first rows whose time has come, the plain and small ones. Returns their count."""
         rows = [_row_of(*found) for found in self._run(_SMALL_DUE, now, limit)]
-        seqs = [row.seq for row in rows if row.body and row.due <= now and not row.key.startswith(DROP)]
+        plain = [row for row in rows if row.body and row.due <= now and not row.key.startswith(DROP)]
+        seqs = [row.seq for row in plain if keeping.has_expired(row, now)]
         if seqs:
             self._db.run_on_rows(_DELETE, 1, [*seqs])
         return len(seqs)
@@ -353,11 +354,14 @@ class HistoryFile:
     def delete(self, seq: int) -> None:
         """The rest of its pack, if it is in one, become rows of their own."""
         if pack := self.packs.holding(seq):
-            whole = self.packs.read(pack)
-            self.packs.delete([pack])
-            self.put(*(whole.row(other) for other in pack.seqs if other != seq))
+            self.unpack(pack, without=seq)
         else:
             self._delete_row(seq)
+
+    def unpack(self, pack: Pack, without: int = 0) -> None:
+        whole = self.packs.read(pack)
+        self.packs.delete([pack])
+        self.put(*(whole.row(seq) for seq in pack.seqs if seq != without))
 
     def discard(self, seq: int) -> tuple[int, int]:
         """Delete a row that may be damaged, or its whole pack. Returns the span of their numbers."""

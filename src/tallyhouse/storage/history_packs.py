@@ -7,7 +7,7 @@ expires or is dropped whole. Anything else that changes one of its records first
 
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
-from itertools import chain, groupby, pairwise
+from itertools import chain, groupby, pairwise, repeat
 from operator import attrgetter
 
 import numpy as np
@@ -70,6 +70,10 @@ class Pack(Struct, array_like=True):
 
     def is_under(self, prefix: bytes) -> bool:
         return all(key.startswith(prefix) for key in self.keys)
+
+    def outline(self) -> Iterator[Record]:
+        """Its records, without their bodies if those are apart."""
+        return map(Record, self.seqs, self.keys, self.bodies or repeat(b""), repeat(self.expires))
 
     def row(self, seq: int) -> Row:
         at = seq - self.first
@@ -190,13 +194,11 @@ class Packs:
         spans = self._spans(_BELOW, stop, 1 + limit // LEAST_RECORDS)
         return [seq for first, end in spans for seq in range(first, min(end, stop))]
 
-    def delete_due(self, now: float, limit: int) -> int:
-        """Returns how many packs."""
+    def due(self, now: float, limit: int) -> list[Pack]:
         packs = [_verified(*row) for row in self._db.run(_DUE, now, limit)] if self._may_have_any else []
         if any(pack.expires > now for pack in packs):
             raise Damaged("the expiry index of packs is wrong")
-        self.delete(packs)
-        return len(packs)
+        return packs
 
     def delete(self, packs: list[Pack]) -> None:
         for keys in batches(_keys_of(packs)):

@@ -1,5 +1,6 @@
 """The bounded steps of work on a history file: answering, copying, expiring and scrubbing."""
 
+import math
 import zlib
 from collections.abc import Callable
 
@@ -8,7 +9,17 @@ from msgspec.structs import replace
 from tallyhouse.storage import spans
 from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, HistoryFile
-from tallyhouse.wire.history import DROP, Copy, HistoryCall, HistoryReply, ListKeys, Lookup, Row, Spans
+from tallyhouse.wire.history import (
+    DROP,
+    Copy,
+    HistoryCall,
+    HistoryReply,
+    Keeping,
+    ListKeys,
+    Lookup,
+    Row,
+    Spans,
+)
 
 MAX_REPLY_BYTES = 1 << 20  # passed by at most one record
 STEP_BYTES = 8 << 20  # deleted in one commit, which moves as much again through the WAL. Passed by one row.
@@ -17,7 +28,10 @@ SINGLE_ROWS = 64  # of those, that are left for large rows and drop orders
 PACK_ROWS = 8  # that a pack counts as
 SCRUB_ROWS = 128
 ORDER_RETRY_S = 10.0
-ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds the rows to delete
+ORDER_KEPT_S = 120.0  # for replicas that are away. After longer, their sweep finds a deleted job's rows
+LOOK_AGAIN_S = 2.0  # at a row that is needed for an unknown time,
+OVERDUE_SHARE = 0.25  # or this much of the time that it has outlived its expiry,
+LONGEST_PAUSE_S = 3600.0  # up to this
 BESIDE_ROWS = 32  # on each side of a gap
 
 
@@ -115,13 +129,25 @@ def copy(file: HistoryFile, wanted: Spans, limit: int) -> tuple[Spans, list[Row]
     return wanted, rows
 
 
-def expire(step: Step, now: float) -> None:
+def expire(step: Step, now: float, keeping: Keeping) -> None:
     """Delete what has expired or been dropped, until the step is full."""
-    step.rows += PACK_ROWS * step.file.packs.delete_due(now, STEP_ROWS // PACK_ROWS)
-    step.rows += step.file.delete_small_due(now, STEP_ROWS - SINGLE_ROWS)
-    while not step.is_full and (row := step.file.first_due(now)):
-        if row.key.startswith(DROP):
-            _carry_out(step, row, now)
+    file, spent = step.file, []
+    for pack in file.packs.due(now, STEP_ROWS // PACK_ROWS):
+        if all(keeping.has_expired(record, now) for record in pack.outline()):
+            spent.append(pack)
+            step.rows += PACK_ROWS
+        elif not step.is_full:
+            file.unpack(pack)
+            step.rows += len(pack.keys)
+    file.packs.delete(spent)
+    step.rows += file.delete_small_due(now, STEP_ROWS - SINGLE_ROWS, keeping)
+    while not step.is_full and (row := file.first_due(now)):
+        if (expiry := keeping.expiry(row)) > now:
+            pause_s = min(max(LOOK_AGAIN_S, OVERDUE_SHARE * (now - row.expires)), LONGEST_PAUSE_S)
+            step.delete(row.seq)
+            file.put(replace(row, due=expiry if expiry < math.inf else now + pause_s))
+        elif row.key.startswith(DROP):
+            _carry_out(step, row, now, keeping)
         else:
             step.delete(row.seq)
 
@@ -194,7 +220,7 @@ def sweep(
     return start
 
 
-def _carry_out(step: Step, order: Row, now: float) -> None:
+def _carry_out(step: Step, order: Row, now: float, keeping: Keeping) -> None:
     """Delete some of an order's rows, and in the end the order."""
     file, before = step.file, step.rows
     drop(step, order.key[len(DROP) :], order.seq)
@@ -205,6 +231,8 @@ def _carry_out(step: Step, order: Row, now: float) -> None:
         return
     more_may_come = spans.gaps(file.state.held, order.seq)
     due = now + ORDER_RETRY_S if more_may_come else order.expires + ORDER_KEPT_S
+    if due <= now and keeping.still_needs(order, now):
+        due = now + LONGEST_PAUSE_S
     step.delete(order.seq)
     if due > now:
         file.put(replace(order, due=due))

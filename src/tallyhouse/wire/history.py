@@ -33,6 +33,24 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.key.startswith(DROP) and len(self.key) <= len(DROP) + JOB_BYTES
 
 
+class Keeping:
+    """Judges records by their own word. A shard's state may know that some are needed for longer."""
+
+    def expiry(self, record: Record) -> float:
+        """No sooner than `expires`. A large body may have been left out."""
+        return record.expires
+
+    def has_expired(self, record: Record, now: float) -> bool:
+        return record.expires <= now and self.expiry(record) <= now
+
+    def still_needs(self, order: Record, now: float) -> bool:
+        """Whether a replica that has been away until now could find the order's rows only by the order."""
+        return False
+
+
+AS_STORED = Keeping()
+
+
 class Records(NamedTuple):
     """Stands for one job's records with numbers in a row, on their way from the state machine to disk."""
 

@@ -30,6 +30,7 @@ from tallyhouse.wire.history import (
     Copy,
     HistoryCall,
     HistoryReply,
+    Keeping,
     ListKeys,
     Lookup,
     Record,
@@ -65,6 +66,7 @@ class Archive:
         self._wrote_at = time.monotonic()
         self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
         self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
+        self.keeping: Callable[[], Keeping] = Keeping  # from any thread
         self._measure_disk()
         with contextlib.suppress(OSError):  # `run` tries again, and raises the alarm
             self._history.scrub()
@@ -204,15 +206,17 @@ class Archive:
             keys, rows = await self._look_up([each.key for each in some], MAX_REPLY_BYTES, False)
             for stray in some[: len(keys)]:
                 own = rows.get(stray.key, stray)
-                expires = min([own.expires, *(order.expires for order in _orders(rows, own.key))])
+                after = own.seq if stray.key in rows else 0
+                orders = [order for order in _orders(rows, own.key) if order.seq > after]
+                expires = min([own.expires, *(order.expires for order in orders)])
                 found.append(Record(0, own.key, own.body, expires))
         return found
 
     async def get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
         """The bodies of as many of the first keys as one reply holds, and at least one."""
         keys, rows = await self._look_up(keys, max_bytes, must_exist)
-        now = self.clock()
-        return [_body(rows, key, now) for key in keys]
+        now, keeping = self.clock(), self.keeping()
+        return [_body(rows, key, now, keeping) for key in keys]
 
     async def _look_up(
         self, keys: list[bytes], max_bytes: int, must_exist: bool
@@ -229,7 +233,9 @@ class Archive:
         replies = await self._gather(Lookup(keys, max_bytes), enough)
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
         if must_exist:
-            await self._repair(replies[0], [rows[key] for key in keys if _body(rows, key, now) is not None])
+            keeping = self.keeping()
+            live = [rows[key] for key in keys if _body(rows, key, now, keeping) is not None]
+            await self._repair(replies[0], live)
         return keys, rows
 
     async def _list(self, start: bytes, end: bytes) -> list[bytes]:
@@ -286,7 +292,8 @@ class Archive:
         if has_chores:
             self._measure_disk()
             self._history.scrub()
-        return self._history.write(now) | self._history.sweep(self.prefix_bytes, self.is_orphan)
+        more_due = self._history.write(now, self.keeping())
+        return more_due | self._history.sweep(self.prefix_bytes, self.is_orphan)
 
     async def _keep_healing(self) -> None:
         moved = True  # a file may have been set aside before the start
@@ -332,11 +339,11 @@ def _newest(replies: list[HistoryReply]) -> dict[bytes, Row]:
     return {row.key: row for row in rows}
 
 
-def _body(rows: dict[bytes, Row], key: bytes, now: float) -> bytes | None:
+def _body(rows: dict[bytes, Row], key: bytes, now: float, keeping: Keeping) -> bytes | None:
     row = rows.get(key)
-    if row is None or row.expires <= now:
+    if row is None or keeping.has_expired(row, now):
         return None
-    is_dropped = any(order.seq > row.seq and order.expires <= now for order in _orders(rows, key))
+    is_dropped = any(order.seq > row.seq and keeping.has_expired(order, now) for order in _orders(rows, key))
     return None if is_dropped else row.body
 
 

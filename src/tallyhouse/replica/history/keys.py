@@ -56,7 +56,7 @@ async def all_rounds(
     Those that were withdrawn or have expired are left out. But `last` stays to show the key's current input,
     and so does one that the key went back to, under the judges of the round that it displaced.
     """
-    is_expired = last.expires <= archive.clock()
+    is_expired = max(last.expires, job.needs_until(last.round)) <= archive.clock()
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
     if call and call.retry == "thin" and _has_waves(job) and last.status in ("complete", "partial"):
         is_described &= last.is_thin  # or else only its seal can tell

@@ -7,7 +7,10 @@ own instead, since the replica that offered one may lack it. A key that the log 
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
 
 from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
 from tallyhouse.replica.history.archive import RETRY_S, STEP_PAUSE_S, Archive
@@ -70,7 +73,8 @@ class Reinstater:
             raise Unavailable("this replica cannot yet tell which rows are strays")
         epoch = shard.machine.epoch
         rows = await archive.strays()
-        kept = [row for row in rows if row.key.startswith(DROP) or row.expires > archive.clock()]
+        keeping, now = archive.keeping(), archive.clock()
+        kept = [row for row in rows if row.key.startswith(DROP) or not keeping.has_expired(row, now)]
         if kept:
             call = Reinstate([Record(row.seq, row.key, row.body, row.expires) for row in kept], epoch)
             link = None if shard.leader else self._peers.link(self._peers.leader)
@@ -83,6 +87,8 @@ class Reinstater:
     async def _choose(self, offered: list[Record]) -> list[Record]:
         offered = [each for each in offered if _has_a_place(self._shard.machine, each)]
         found = await self._archive.in_place_of(offered)
+        # A block with inputs in the spool is newer than any order to drop blocks.
+        found = [replace(each, expires=math.inf) if records.is_block(each.key) else each for each in found]
         return [each for each in found if not await self._leads_to_another_key(each)]
 
     async def _leads_to_another_key(self, record: Record) -> bool:
@@ -99,8 +105,9 @@ class Reinstater:
 
 def _has_a_place(machine: Machine, record: Record) -> bool:
     job_id = records.job_of(record.key)
-    if job_id is None:
-        return True
+    if job_id is None:  # a new number would make an order drop the blocks that have come since
+        subject = record.key.removeprefix(DROP)
+        return not (records.is_block(subject) and records.job_of(subject) in machine.jobs.spools.jobs)
     if (job := machine.jobs.get(job_id)) is None or job.state == "deleted":
         return False
     if records.is_block(record.key):

@@ -18,6 +18,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import Detail, KeptValues, Trail
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import SealWithdrawn
+from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.calls import ChangeJob, Submit
@@ -94,27 +95,36 @@ def go_on(jobs: "Jobs", stop: Stop) -> None:
     _stop(jobs, stop, [each for each in rounds if keys is None or each.asked.key in keys])
 
 
-def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn) -> int:
-    """Nobody knows when a reader in order will come to these, so they expire only after `pass_withdrawn`."""
+def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn, clock: float) -> int:
+    """Nobody knows when a reader in order will come to these, so their time counts from `pass_settled`."""
     job = jobs.find(command.job)
+    expires = clock + job.spec.keep if job.spec.keep and jobs.format > 6 else math.inf
     seals = [seal for seal in command.seals if job.opened < seal.round <= job.submitted]
     for seal in (each for each in seals if not job.has_settled(each.round)):
         detail = Detail(pack(b""))
         if seal.values_hash:
             unoffered = bitmaps.pack(bitmaps.every(seal.fanout))
             detail.values, detail.trail = KeptValues(b"", b"", []), Trail(labels={"unoffered": unoffered})
-        jobs.store(records.seal_key(job.id, seal.round), encode(seal), math.inf)
-        jobs.store(records.detail_key(job.id, seal.round), encode(detail), math.inf)
+        jobs.store(records.seal_key(job.id, seal.round), encode(seal), expires)
+        jobs.store(records.detail_key(job.id, seal.round), encode(detail), expires)
+        if jobs.format > 6:
+            job.last_settled_unopened = max(job.last_settled_unopened, seal.round)
         job.early.extend(bytes(max(0, seal.round - job.sealed - len(job.early))))
         job.early[seal.round - job.sealed - 1] = 1
     return len(seals)
 
 
-def pass_withdrawn(jobs: "Jobs", job: Job, clock: float) -> None:
-    """The job's last opening has come to one of those."""
-    job.withdrawn += 1
-    for key_of in (records.seal_key, records.detail_key) if (keep_s := job.spec.keep or 0.0) else ():
-        jobs.store(DROP + key_of(job.id, job.opened), b"", max(clock, job.latest_due) + keep_s)
+def pass_settled(jobs: "Jobs", job: Job, asked: Queued, clock: float) -> None:
+    """The job's last opening has come to one of those, or to a round that had settled before a backup."""
+    job.withdrawn += asked.key is not None
+    if asked.key is not None and job.spec.keep and job.opened > job.last_settled_unopened:
+        for key_of in records.seal_key, records.detail_key:  # before format 7, they had no expiry
+            until = stretches.guess(job, clock, jobs.format) + job.spec.keep
+            jobs.store(DROP + key_of(job.id, job.opened), b"", until)
+    jobs.release(job.id, asked)
+    if jobs.format > 6 and job.opened == job.sealed + 1:
+        stretches.note_sealing(job, None, clock)
+    job.settle(job.opened)
 
 
 def _only_rounds(jobs: "Jobs", job: Job, keys: list[str]) -> list[Round] | None:

@@ -23,6 +23,7 @@ from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.cancels import Stop, disowned, owners_with, stop_all, stop_chosen
 from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
+from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of
@@ -271,7 +272,8 @@ class Jobs(dict[int, Job]):
             job.needs_in_format_2 = job.spec.need.tags
         if self.format > 3:
             _stamp_change(job, call, spec)
-        job.has_had_keep |= self.format > 6 and job.spec.keep is not None
+        if self.format > 6:
+            stretches.note_change(job, spec)
         job.spec = spec
         if call.cancel:
             self._withdraw(job, call, clock, rounds)

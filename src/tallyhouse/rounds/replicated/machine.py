@@ -131,6 +131,9 @@ class Machine:
             self._mend_labels()
         if self.migrated_to <= 4 < entry.format:
             self.jobs.renew_defaults()
+        for round_ in self.open.values() if self.migrated_to <= 6 < entry.format else ():
+            job = self.jobs[job_of(round_.key)]  # formats before 5 did not keep this
+            job.latest_due = max(job.latest_due, round_.due)
         self.migrated_to = max(self.migrated_to, entry.format)
         for record in entry.reinstated:
             self._reinstate(record)
@@ -276,6 +279,8 @@ class Machine:
         spec, rules, started = job.spec, rules_of(job.spec), opening.started
         times = started, spec.deadline, started + spec.deadline + spec.late_window
         job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
+        if version > 6:
+            job.latest_due = max(job.latest_due, started + spec.deadline)
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
         inputs, before = self.jobs.next_inputs(job, count), len(self.just_opened)
         unchosen.bind(job, inputs[0].version, opening.version)
@@ -291,10 +296,7 @@ class Machine:
         for asked in inputs:
             job.opened += 1
             if job.early and job.has_settled(job.opened):  # before a backup, or as it was withdrawn
-                if asked.key is not None:
-                    cancels.pass_withdrawn(self.jobs, job, self.clock)
-                self.jobs.release(job.id, asked)
-                job.settle(job.opened)
+                cancels.pass_settled(self.jobs, job, asked, self.clock)
                 continue
             bound = asked.bound_version if version > 3 else asked.version
             judges = spec.version or (opening.version if bound == UNDECIDED else bound)
@@ -323,7 +325,7 @@ class Machine:
         for round_ in self.just_opened[before:]:
             round_.opening = self.openings
         self._count(job.id, spec, alike, are_sealed=False)
-        if version > 4:
+        if version in (5, 6):
             job.latest_due = max(job.latest_due, started + spec.deadline)
 
     def _keep_input(self, job: Job, round_: Round) -> None:
@@ -365,7 +367,7 @@ class Machine:
             if isinstance(command, Unspool):
                 return self.jobs.spools.take(self.jobs, command, self.clock)
             if isinstance(command, SealWithdrawn):
-                return cancels.seal_withdrawn(self.jobs, command)
+                return cancels.seal_withdrawn(self.jobs, command, self.clock)
             if isinstance(command, Answered):
                 return self.jobs.answered(command)
             if isinstance(command, ConfirmUnlisted):

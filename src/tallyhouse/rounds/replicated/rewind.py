@@ -11,6 +11,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.spooling.blocks import block_decoder, rounds_in
 from tallyhouse.rounds.replicated.stamps import Stamps
@@ -88,7 +89,7 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
     """A backup's history may go on past its jobs. What it says of later rounds is left out."""
     is_drop = record.key.startswith(DROP) and not record.drops_a_job
     subject = Record(0, record.key[len(DROP) :], b"", math.inf) if is_drop else record
-    if subject.expires <= machine.clock:
+    if Retention(machine).has_expired(replace(subject, seq=0), machine.clock):
         return None
     if records.is_name(record.key):
         return record

@@ -18,6 +18,7 @@ from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.bulk import seals as bulk
 from tallyhouse.rounds.replicated.entry import Alike, Entry
+from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
 from tallyhouse.wire.mesh import RETELL_S, round_key
@@ -101,7 +102,7 @@ class Settling:
         machine, store, clock, version = self._machine, self._store, entry.clock, entry.format
         spec, unretired = run[0][0].spec, machine.jobs.unretired[job.id]
         keep_s, contributors_s = spec.keep or math.inf, spec.contributors_kept_s
-        latest_due, held, freed = max(clock, job.latest_due), machine.jobs.held, 0
+        latest_due, held, freed = stretches.guess(job, clock, version), machine.jobs.held, 0
         for round_, seal, contributors in run:
             sheet, asked, number, late_until = (
                 machine.sheets[round_.key],
@@ -147,6 +148,8 @@ class Settling:
             sheet.seal()
             round_.sealed, round_.errors, round_.seats = True, (), b""
             round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
+            if version > 6 and number == job.sealed + 1:
+                stretches.note_sealing(job, round_, clock)
             job.settle(number)
             if job.sealed >= number:
                 self._follow(job, seal)
@@ -169,7 +172,8 @@ class Settling:
         """As `_seal` does, but each is kept for as long as the longest would be, and they retire together."""
         machine, clock, rounds = self._machine, self._machine.clock, run.rounds
         spec, numbers = rounds[0].spec, [round_.key & 0xFFFFFFFF for round_ in rounds]
-        sealed_by = clock if numbers[-1] == job.sealed + len(numbers) else max(clock, job.latest_due)
+        are_next = numbers[-1] == job.sealed + len(numbers)
+        sealed_by = clock if are_next else stretches.guess(job, clock, machine.jobs.format)
         late_until = max([round_.started for round_ in rounds]) + spec.deadline + spec.late_window
         retire_at = max(clock, min(late_until, clock + RESEND_S))
         remembered = max(retire_at, late_until) + records.OUTCOME_MEMORY_S
@@ -188,6 +192,8 @@ class Settling:
         heapq.heappush(machine.retiring, (retire_at, keys[0]))
         machine.retiring_runs[keys[0]] = keys
         machine.jobs.unretired[job.id] += len(rounds)
+        if machine.jobs.format > 6 and numbers[0] == job.sealed + 1:
+            stretches.note_sealing(job, rounds[0], clock)
         job.settle_all(numbers)
         if job.sealed >= numbers[0]:
             self._follow(job, records.seal_decoder.decode(run.seals[0]))

@@ -82,6 +82,25 @@ class Queued(Struct, array_like=True, gc=False):
         return _bound(self.version)
 
 
+class Stretch(Struct, frozen=True, array_like=True, gc=False):
+    """Rounds that sealed later than their records allow for: see keeping/."""
+
+    first: int
+    last: int
+    since: float  # their workers' names were all in history at some time after this
+    sealed_by: float
+    seals_until: float
+    lists_until: float
+
+
+class Lifetimes(Struct, frozen=True, array_like=True, gc=False):
+    """The longest that a job's earlier definitions keep the records of rounds up to `last`."""
+
+    last: int = 0
+    seals_s: float = 0.0
+    lists_s: float = 0.0
+
+
 class Job(Struct, array_like=True):
     id: int
     name: str
@@ -131,6 +150,9 @@ class Job(Struct, array_like=True):
     spool: Spool = field(default_factory=Spool)  # the inputs behind `queue`, which are on disk
     timeouts: tuple[tuple[float, bytes], ...] = ()  # of runs whose drivers left early, the soonest first
     has_had_keep: bool = False  # at any change since format 7, so that some of its seals may have expired
+    former_lifetimes: Lifetimes = Lifetimes()
+    last_settled_unopened: int = 0  # as a withdrawn input can
+    stretches: tuple[Stretch, ...] = ()
 
     @property
     def submitted(self) -> int:
@@ -173,6 +195,15 @@ class Job(Struct, array_like=True):
     def has_settled(self, number: float) -> bool:
         place = number - self.sealed - 1
         return place < 0 or (place < len(self.early) and bool(self.early[int(place)]))
+
+    def needs_until(self, number: int, is_of_list: bool = False) -> float:
+        """A record of that round lasts at least so long, whatever expiry it was stored with."""
+        if number > self.sealed:
+            return -math.inf if self.ended and number > self.opened else math.inf
+        covering = (each for each in self.stretches if each.first <= number <= each.last)
+        return max(
+            (each.lists_until if is_of_list else each.seals_until for each in covering), default=-math.inf
+        )
 
     def next_unsettled(self, after: int) -> int:
         """For `sealed` or a later round."""

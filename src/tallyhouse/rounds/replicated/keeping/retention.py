@@ -1,0 +1,64 @@
+"""Says when a stored record really expires."""
+
+import math
+from functools import cached_property
+
+from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.pages import SEALED_WITHIN_S
+from tallyhouse.wire.history import DROP, Keeping, Record
+from tallyhouse.wire.mesh import round_key
+
+
+class Retention(Keeping):
+    """For one read or one sweep. Another thread may ask, as a job gets a stretch before its rounds seal."""
+
+    def __init__(self, machine: Machine) -> None:
+        self._machine = machine
+
+    def expiry(self, record: Record) -> float:
+        if record.drops_a_job:
+            return record.expires
+        if record.seq > self._machine.seq:  # this state cannot say
+            return math.inf
+        return max(record.expires, self._needed_until(record))
+
+    def still_needs(self, order: Record, now: float) -> bool:
+        key = order.key.removeprefix(DROP)
+        if order.drops_a_job or (job := self._machine.jobs.get(records.job_of(key) or 0)) is None:
+            return False
+        return key[4:5] != b"p" or now < order.expires + SEALED_WITHIN_S + (job.spec.keep or math.inf)
+
+    def _needed_until(self, record: Record) -> float:
+        key = record.key.removeprefix(DROP)
+        if records.is_name(key):
+            return max(
+                (until for since, until in self._name_needs if since <= record.expires), default=-math.inf
+            )
+        if (job := self._machine.jobs.get(records.job_of(key) or 0)) is None:
+            return -math.inf
+        match kind := key[4:5]:
+            case b"s" | b"q" | b"i" | b"d" | b"p":
+                is_of_list = kind == b"d" or (kind == b"p" and (key != record.key or not job.spec.keep))
+                return job.needs_until(int.from_bytes(key[5:9]), is_of_list)
+            case b"k" | b"o" if not (job.early or job.stretches):
+                return -math.inf
+            case b"k" | b"o" if not record.body:  # it is in a large pack, and must be read to be judged
+                return math.inf
+            case b"k":
+                return job.needs_until(records.label_decoder.decode(record.body).round)
+            case b"o":
+                return max(map(job.needs_until, records.order_decoder.decode(record.body)), default=-math.inf)
+        return -math.inf
+
+    @cached_property
+    def _name_needs(self) -> list[tuple[float, float]]:
+        """Names that had not expired by the first time of a pair are needed until the second."""
+        needs = []
+        for job in list(self._machine.jobs.values()):
+            is_restored = job.sealed < job.had_opened
+            if job.early_count or (job.early and is_restored):
+                head = None if is_restored else self._machine.open.get(round_key(job.id, job.sealed + 1))
+                needs.append((head.started if head else 0.0, math.inf))
+            needs += [(each.since, each.lists_until) for each in job.stretches]
+        return needs
