@@ -280,9 +280,8 @@ class Jobs(dict[int, Job]):
         stop_chosen(self, job, call, clock)
         if call.state == "deleted" and self.format > 4:
             stop_all(self, job)
-        if call.state == "closed" and job.state == "paused" and job.to_reopen:
-            self._drop_inputs(job, clock, rounds, job.to_reopen)
-            job.state = "running"
+        if call.state == "closed" and job.state == "paused":
+            self._abandon_queue(job, clock, rounds)
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
             self._set_standing(job, None)
@@ -376,8 +375,17 @@ class Jobs(dict[int, Job]):
             return False  # as it was when the entry was written
         return job.has_queued and job.state == "running"
 
+    def _abandon_queue(self, job: Job, clock: float, rounds: Mapping[int, Round]) -> None:
+        """Rounds that had opened or have settled must still seal, so the inputs before them are withdrawn."""
+        to_settled = job.sealed + job.early.rfind(1) + 1 - job.opened if self.format > 6 else 0
+        if spared := max(job.to_reopen, to_settled):
+            self._drop_inputs(job, clock, rounds, spared)
+            job.state = "running"
+        if to_settled > job.to_reopen:
+            self._withdraw(job, ChangeJob(job=job.id, cancel=True), clock, rounds)
+
     def _drop_inputs(self, job: Job, clock: float, rounds: Mapping[int, Round], spared: int = 0) -> None:
-        self.spools.drop(self, job, clock)
+        self.spools.drop(self, job, clock, spared - len(job.queue))
         self._set_standing(job, None)
         job.queue, dropped = job.queue[:spared], job.queue[spared:]
         job.had_opened = min(job.had_opened, job.opened + spared)

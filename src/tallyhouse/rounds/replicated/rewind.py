@@ -98,7 +98,7 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
         return None
     if records.is_block(record.key):
         rounds = rounds_in(record.body)
-        return record if rounds and rounds[-1] in job.spool else None
+        return record if any(number in job.spool for number in rounds) else None
     if records.is_order(record.key):
         order = [n for n in records.order_decoder.decode(record.body) if n <= job.submitted]
         return replace(record, body=encode(order))

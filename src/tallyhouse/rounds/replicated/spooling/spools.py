@@ -78,8 +78,10 @@ class Spools:
             jobs.store(records.block_key(job.id, first), b"", math.inf)
         return count
 
-    def drop(self, jobs: "Jobs", job: Job, clock: float) -> None:
-        if job.spool:
+    def drop(self, jobs: "Jobs", job: Job, clock: float, spared: int) -> None:
+        if spared > 0:
+            job.spool.keep_first(spared)
+        elif job.spool:
             jobs.store(DROP + records.blocks_prefix(job.id), b"", clock)
             self._forget(job)
 
