@@ -74,8 +74,10 @@ class Spools:
             blocks.pop(spool.block_of(spool.first), None)
         else:
             self._forget(job)
-        for first in blocks:  # a replica that is away could miss a drop order, but not a replacement
+        for first in blocks:  # this frees their space at once
             jobs.store(records.block_key(job.id, first), b"", math.inf)
+        if blocks and jobs.format > 6:
+            _drop_spent(jobs, job, min(blocks), clock)
         return count
 
     def drop(self, jobs: "Jobs", job: Job, clock: float, spared: int) -> None:
@@ -93,6 +95,13 @@ class Spools:
 
 def _store(jobs: "Jobs", job_id: int, block: Block) -> None:
     jobs.store(records.block_key(job_id, block.first), encode(block), math.inf)
+
+
+def _drop_spent(jobs: "Jobs", job: Job, block: int, clock: float) -> None:
+    """The empty records of all blocks once the spool is empty, or of the 65,536 rounds that it has passed."""
+    prefix = records.block_key(job.id, block)[:-2] if job.spool else records.blocks_prefix(job.id)
+    if not job.spool or not records.block_key(job.id, job.spool.block_of(job.spool.first)).startswith(prefix):
+        jobs.store(DROP + prefix, b"", clock)
 
 
 def check_room(job: Job, size_bytes: int) -> None:
