@@ -37,7 +37,8 @@ def settled_behind_the_first():
 def resume(bench, machine, away_s):
     state = bytes(snapshot.capture(machine)())
     bench.now += away_s
-    bench._rounds.clear()
+    if away_s:
+        bench._rounds.clear()
     for shard in bench.shard, bench.follower:
         shard.follow(bench.now)
         shard.restore(state, bench.now)

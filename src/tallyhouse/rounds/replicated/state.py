@@ -88,6 +88,7 @@ class Stretch(Struct, frozen=True, array_like=True, gc=False):
     first: int
     last: int
     since: float  # their workers' names were all in history at some time after this
+    sealed_from: float
     sealed_by: float
     seals_until: float
     lists_until: float

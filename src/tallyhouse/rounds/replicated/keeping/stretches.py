@@ -36,12 +36,11 @@ def note_sealing(job: Job, head: Round | None, clock: float) -> None:
     sealed_by = kept[-1].sealed_by if is_joined else clock + SPARE_S
     seals_s, lists_s = _longest(job, head.spec if head else job.spec)
     since = 0.0 if is_restored else head.started if head else math.inf
-    kept.append(
-        Stretch(job.sealed + 1, job.opened, since, sealed_by, sealed_by + seals_s, sealed_by + lists_s)
-    )
+    times = clock, sealed_by, sealed_by + seals_s, sealed_by + lists_s
+    kept.append(Stretch(job.sealed + 1, job.opened, since, *times))
     if is_joined or len(kept) > MOST_STRETCHES:
-        gaps = [later.sealed_by - earlier.sealed_by for earlier, later in pairwise(kept)]
-        at = gaps.index(min(gaps))
+        spans = [later.sealed_by - earlier.sealed_from for earlier, later in pairwise(kept)]
+        at = len(spans) - 1 if is_joined else spans.index(min(spans))
         kept[at : at + 2] = [_joined(kept[at], kept[at + 1])]
     job.stretches, job.kept_until = tuple(kept), max(job.kept_until, sealed_by + seals_s)
 
@@ -49,7 +48,7 @@ def note_sealing(job: Job, head: Round | None, clock: float) -> None:
 def _joined(earlier: Stretch, later: Stretch) -> Stretch:
     untils = max(earlier.seals_until, later.seals_until), max(earlier.lists_until, later.lists_until)
     last, since = max(earlier.last, later.last), min(earlier.since, later.since)
-    return Stretch(earlier.first, last, since, later.sealed_by, *untils)
+    return Stretch(earlier.first, last, since, earlier.sealed_from, later.sealed_by, *untils)
 
 
 def _longest(job: Job, spec: JobSpec) -> tuple[float, float]:
