@@ -370,7 +370,7 @@ class ShardApp(App):
             if stamping:
                 await self._commit([*stamping, None])
             raise
-        return await self._log([call, *stamping])
+        return await self._log([await self._unspooler.sparing_others(job, call), *stamping])
 
     async def _log(self, commands: list[Command | None]) -> JobInfo:
         """The job as the first leaves it."""

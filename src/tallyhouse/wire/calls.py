@@ -193,6 +193,7 @@ class ChangeJob(JobCall, kw_only=True):
     start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
     is_first_start: bool = False  # and nothing is changed if the job has begun
     cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys,
+    spares: list[int] = []  # but not these spooled rounds, whose keys the leader found only to hash alike,
     until: int | None = None  # up to this round, so that a copy spares later inputs,
     owner: Owner = b""  # and only if this run alone has been given them
     running: bool = False  # and also stop such open rounds, which then settle with what they hold

@@ -15,11 +15,12 @@ from tallyhouse.model.teams import has_little
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated.entry import Command, Unspool
 from tallyhouse.rounds.replicated.jobs import Jobs
-from tallyhouse.rounds.replicated.records import block_key
+from tallyhouse.rounds.replicated.records import block_key, key_labels
 from tallyhouse.rounds.replicated.spooling.blocks import block_decoder
 from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_file import PAGE_ROWS
+from tallyhouse.wire.calls import ChangeJob
 
 LOOK_S = 0.02
 JOB_LOOK_S = 0.0002  # more for each job, which bounds the work
@@ -90,6 +91,14 @@ class Unspooler:
     async def with_key(self, job: Job, progress: Progress) -> Progress:
         found = await read(self._archive, job, [progress.round])
         return replace(progress, key=found[progress.round].key) if found else progress
+
+    async def sparing_others(self, job: Job, call: ChangeJob) -> ChangeJob:
+        """Memory has only a short hash of a spooled key, so a cancel by key is checked against the disk."""
+        if isinstance(call.cancel, bool) or not job.spool:
+            return call
+        places, keys = job.spool.places_of(key_labels(call.cancel)).tolist(), set(call.cancel)
+        found = await read(self._archive, job, [job.spool.first + place for place in places])
+        return replace(call, spares=[number for number, queued in found.items() if queued.key not in keys])
 
     async def _next_commands(self) -> list[Unspool]:
         """Jobs take turns. One whose inputs cannot be read just now holds up no other."""

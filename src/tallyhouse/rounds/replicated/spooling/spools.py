@@ -7,6 +7,7 @@ no disk, so the leader reads the next inputs back, and logs them a second time i
 import math
 from typing import TYPE_CHECKING
 
+import numpy as np
 from msgspec.msgpack import encode
 
 from tallyhouse import limits
@@ -145,4 +146,4 @@ def withdraw(spool: Spool, call: ChangeJob) -> None:
         spool.amend(slice(count), change)
     else:
         places = spool.places_of(list(map(records.key_label, call.cancel)))
-        spool.amend(places[places < count], change)
+        spool.amend(places[(places < count) & ~np.isin(spool.first + places, call.spares)], change)
