@@ -103,24 +103,24 @@ def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
     return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order="sorted")
 
 
-def with_plain_nans(data: bytes) -> bytes:
-    """A value from `encode` as JSON would give it back: with no sign or payload on any NaN."""
+def with_nans_as(nan: float, data: bytes) -> bytes:
+    """A value from `encode`, with this sign and payload on every NaN. JSON gives them back as `math.nan`."""
     has_nan = b"\xcb" in data and _NAN.search(data)  # one byte is found a hundred times faster
     has_floats = b"\xa7" in data and b"\xa7float" in data  # in an array
-    return encode(_plain_nans(decode(data))) if has_nan or has_floats else data
+    return encode(_nans_as(nan, decode(data))) if has_nan or has_floats else data
 
 
-def _plain_nans(value: Any) -> Any:
+def _nans_as(nan: float, value: Any) -> Any:
     if isinstance(value, float):
-        return math.nan if math.isnan(value) else value
+        return nan if math.isnan(value) else value
     if isinstance(value, list):
-        return list(map(_plain_nans, value))
+        return [_nans_as(nan, item) for item in value]
     if isinstance(value, dict):
-        return {key: _plain_nans(item) for key, item in value.items()}
+        return {key: _nans_as(nan, item) for key, item in value.items()}
     if isinstance(value, Scored | Weighted):
-        return type(value)(*map(_plain_nans, msgspec.structs.astuple(value)))
+        return type(value)(*(_nans_as(nan, item) for item in msgspec.structs.astuple(value)))
     if isinstance(value, np.ndarray) and value.dtype.kind == "f":
-        value[np.isnan(value)] = math.nan
+        value[np.isnan(value)] = nan
     return value
 
 

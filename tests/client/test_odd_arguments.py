@@ -29,8 +29,9 @@ def with_nans(nan):
 def test_only_an_input_with_an_odd_nan_has_another_hash_than_in_earlier_releases():
     plain, odd = values.encode(with_nans(math.nan)), values.encode(with_nans(-math.nan))
     assert hashes_of_input(odd) == (hash_of_input(plain), hash_of_input(odd)) and plain != odd
-    for data in plain, values.encode([math.inf, -math.inf, -0.0, 2**70, "float32", np.arange(3.0)]):
-        assert hashes_of_input(data) == (hash_of_input(data), b"")
+    assert hashes_of_input(plain) == hashes_of_input(odd)
+    data = values.encode([math.inf, -math.inf, -0.0, 2**70, "float32", np.arange(3.0)])
+    assert hashes_of_input(data) == (hash_of_input(data), b"")
 
 
 @slow
@@ -54,6 +55,8 @@ def test_a_key_that_an_earlier_release_stored_with_an_odd_nan_keeps_its_round(cr
         job.submit(-math.nan, key="k").result(20)
     assert job.submit(-math.nan, key="k").result(20).round == 1
     assert [seal.round for seal in job.map({"k": -math.nan})] == [1]
+    assert job.submit(math.nan, key="k").result(20).round == 1
+    assert [seal.round for seal in job.map({"k": math.nan})] == [1]
     job.submit(0, key="k", replace=True).result(20)
     assert job.submit(-math.nan, key="k", replace=True).result(20).round == 1
 

@@ -1,6 +1,7 @@
 """Says whether two inputs, or two rounds' questions, are the same."""
 
 import hashlib
+import math
 from collections.abc import Collection
 
 from msgspec.msgpack import encode
@@ -22,9 +23,13 @@ def hash_of_input(data: bytes) -> bytes:
 
 
 def hashes_of_input(data: bytes) -> tuple[bytes, bytes]:
-    """Its hash with all NaNs alike, and the raw one if that differs, which keys of earlier releases hold."""
-    plain = values.with_plain_nans(data)
-    return hash_of_input(plain), b"" if plain == data else hash_of_input(data)
+    """Its hash with all NaNs alike, and any other that a key of an earlier release may hold.
+
+    That is the raw one, or if its NaNs are plain already, the one with the sign that arithmetic gives them.
+    """
+    plain = values.with_nans_as(math.nan, data)
+    raw = values.with_nans_as(-math.nan, data) if plain == data else data
+    return hash_of_input(plain), b"" if plain == raw else hash_of_input(raw)
 
 
 def question_of(input_hash: bytes, key: str | None, version: str | None) -> bytes:
