@@ -5,6 +5,7 @@ that. But a grouping decides which records are stored and in what order, and the
 leader had numbered them. So an entry that comes out otherwise is tried again with other groupings.
 """
 
+import gc
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -43,6 +44,7 @@ def review(state: bytes | None, entries: list[bytes]) -> Review:
             rehearsal.run(entries)
         except Exception:  # the replay itself will fail there, and say why
             rehearsal.found.is_doubtful = True
+        gc.collect()  # its machines, which a running replica would seldom look for
     return rehearsal.found
 
 
