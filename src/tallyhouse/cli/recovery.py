@@ -84,13 +84,30 @@ def plan(sightings: list[Sighting], unix_s: float) -> tuple[Recover, list[int]]:
             out_of_reach.append(group)
         elif force or not all(status.whole for status in seen.values()):
             term = max(member.term for member in members)
-            orders.append(Order(group=group, gone=sorted(gone), term=term, force=force))
+            witnesses = _witnesses(view.holders(group), seen)
+            orders.append(Order(group=group, gone=sorted(gone), term=term, force=force, witnesses=witnesses))
             view = _holding(view, group, seen, sightings) if force else view
     least_epoch = max(least_epoch_at(unix_s), epoch(view.version) + 1)
     forces_catalog = any(order.force and order.group == CATALOG for order in orders)
     return Recover(
         orders=tuple(orders), view=view if forces_catalog else None, least_epoch=least_epoch
     ), out_of_reach
+
+
+def _witnesses(holders: list[str], seen: dict[str, ReplicaStatus]) -> list[str]:
+    """The replicas with a log that some other has no seat for, and so would not ask.
+
+    One that the view has moved away has no link from the rest. It counts only if it is ahead of them all.
+    """
+    members = {node: status.member for node, status in seen.items()}
+    logs = {
+        node: (epoch(each.term), each.commit, node in holders)
+        for node, each in members.items()
+        if each.members
+    }
+    best = max(logs, key=logs.__getitem__, default=None)
+    needed = [best] if best and best not in holders else sorted(logs.keys() & holders)
+    return [node for node in needed if any(node not in each.members for each in members.values())]
 
 
 def _holding(view: View, group: int, nodes: Iterable[str], sightings: list[Sighting]) -> View:
@@ -143,7 +160,7 @@ class _Survey:
             if (
                 view
                 and group < len(view.groups)
-                and node in view.groups[group]
+                and node in view.holders(group)
                 and group not in view.founding
             ):
                 raise _refusal(

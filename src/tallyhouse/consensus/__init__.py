@@ -32,7 +32,8 @@ The rules:
    nodes, so that two sides choose different ones. That can put one 5 s ahead of the clock, so `recover` first
    looks for 6 s. The replicas that granted its trial are its membership. Any answer, or a request from a
    better log, shows that a replica is not gone. A candidate whose log is of an earlier epoch than its term
-   cannot win with a quorum, but only by every name or by force.
+   cannot win with a quorum, but only by every name or by force. While replicas are being moved, a log may
+   not seat those that hold a better one. So the order names *witnesses*, which must grant the trial too.
 
 Why this is safe:
 

@@ -32,6 +32,7 @@ class Ballot:
         self._is_outdated = epoch(own.term) > epoch(last_term)
         self._forced = forced
         self.votes = {me: own}
+        self.backers: set[str] = set()  # those with no seat that have granted it
         self.roll: dict[str, int] = {}  # the identities that granted the trial before it
         self._me = me
         self._own = own
@@ -40,6 +41,8 @@ class Ballot:
         asked = (vote.request_term, vote.candidate) == (self._own.request_term, self._own.identity)
         if asked and node in self.membership.seats:
             self.votes[node] = vote
+        elif asked and vote.granted:
+            self.backers.add(node)
 
     @property
     def granted(self) -> dict[str, int]:

@@ -52,7 +52,8 @@ class Consent:
 
     def allows(self, trial: Ballot, now: float) -> bool:
         """Whether every replica has either granted the trial or is gone."""
-        others = (trial.membership.seats.keys() | self._betters) - trial.granted.keys()
+        witnesses = set(self.order.witnesses) - trial.backers
+        others = (trial.membership.seats.keys() | self._betters | witnesses) - trial.granted.keys()
         if not self.holds(now) or not others.issubset(self.order.gone):
             return False
         return all(self._unanswered[node] > self._tuning.force_trials for node in others)

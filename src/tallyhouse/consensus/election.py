@@ -1,6 +1,7 @@
 """When to stand for election, and whom to vote for."""
 
 import math
+from collections.abc import Iterable
 from random import Random
 
 from tallyhouse.consensus.ballot import EPOCH_SHIFT, Ballot, epoch, own_epoch
@@ -164,7 +165,7 @@ class Election:
             membership = Membership(dict.fromkeys(roll, VACANT))
         self._writer.change(term=term, vote=self._writer.state.identity)
         self.trial, self._is_hurried = None, False
-        self.ballot = self._open(membership, trial=False, forced=forced)
+        self.ballot = self._open(membership, self._others(membership.seats), trial=False, forced=forced)
         self.ballot.roll = roll
         self.stand_at = now + self._delay_s(self._tuning.election_s, self._tuning.election_rank_s, None)
 
@@ -173,14 +174,15 @@ class Election:
             self.obstacle = self.trial.obstacle()
         self.trial, self._gave_way, self._is_hurried = None, False, False
         self.stand_at = now + self._tuning.retry_s * self._random.uniform(1, 1.5)
-        others = [node for node in self.membership.seats if node != self._placement.me]
+        witnesses = self.consent.order.witnesses if self.consent.holds(now) else []
+        others = self._others([*self.membership.seats, *witnesses])
         if self.consent.relays(now):
             force = Force(self._writer.state.term, self.consent.order)
             self._output.sends += [(node, force) for node in others]
         if self._placement.me not in self.membership.seats and not self.consent.holds(now):
             self.obstacle = "waiting for the leader to give this replica a seat"
         elif fit:
-            self.trial = self._open(self.membership, trial=True, forced=False)
+            self.trial = self._open(self.membership, others, trial=True, forced=False)
             self.consent.asked(others)
 
     def _precedes(self, node: str, identity: int) -> bool:
@@ -188,10 +190,13 @@ class Election:
         me, holds = self._placement.me, self.membership.holds
         return (not holds(node, identity), node) < (not holds(me, self._writer.state.identity), me)
 
-    def _open(self, membership: Membership, trial: bool, forced: bool) -> Ballot:
+    def _others(self, nodes: Iterable[str]) -> list[str]:
+        return [node for node in dict.fromkeys(nodes) if node != self._placement.me]
+
+    def _open(self, membership: Membership, asked: list[str], trial: bool, forced: bool) -> Ballot:
         me, state = self._placement.me, self._writer.state
         request = VoteRequest(state.term, state.identity, trial, self._log.last, self._log.last_term)
-        self._output.sends += [(node, request) for node in membership.seats if node != me]
+        self._output.sends += [(node, request) for node in asked]
         return Ballot(me, self._vote(request, granted=True), membership, forced, self._log.last_term)
 
     def _vote(self, request: VoteRequest, granted: bool) -> Vote:

@@ -98,6 +98,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     gone: list[str]  # the only replicas that the group may go on without
     term: int  # the highest of any replica. One that has passed it ignores the order.
     least_epoch: int = 0
+    witnesses: list[str] = []  # must accept the candidate's log, even if that gives them no seat
 
 
 class Force(_Message, frozen=True, tag="raft.force"):

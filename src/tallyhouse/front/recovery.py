@@ -28,7 +28,9 @@ async def pass_orders(router: Router, call: Recover) -> list[int]:
         replicas = [link for (group, node), link in links if group == order.group and node not in order.gone]
         had_gaps = await asyncio.gather(*(_prepare(link, order, call) for link in replicas))
         if order.force:  # last, as it raises the term that the other calls name
-            force = ForceRecover(gone=order.gone, term=order.term, least_epoch=call.least_epoch)
+            force = ForceRecover(
+                gone=order.gone, term=order.term, least_epoch=call.least_epoch, witnesses=order.witnesses
+            )
             await asyncio.gather(*(link.call(force) for link in replicas))
         return any(had_gaps) or (order.force and bool(replicas))
 

@@ -171,7 +171,8 @@ class Server(Handler):
 
     async def _manage(self, call: ReplicaCall) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
-            self.host.force_recover(Order(call.gone, call.term, call.least_epoch), monotonic())
+            order = Order(call.gone, call.term, call.least_epoch, call.witnesses)
+            self.host.force_recover(order, monotonic())
             if self.host.status().term <= call.term:
                 self.app.go_on_without(call.gone)
             return None

@@ -337,6 +337,7 @@ class Order(Struct, kw_only=True):
     gone: list[str]  # the nodes whose replicas nobody could reach
     term: int  # the highest seen, so that a late copy does nothing
     force: bool  # it has no leader. Otherwise it only gives up history.
+    witnesses: list[str] = []  # see consensus.messages.Order
 
 
 class Recover(Call, kw_only=True):

@@ -388,6 +388,7 @@ class ForceRecover(Call, kw_only=True):
     gone: list[str] = []  # the nodes whose replicas the operator could not reach, and accepts the loss of
     term: int = 0  # the highest that the operator saw. A replica that has passed it does nothing.
     least_epoch: int = 0  # see consensus.ballot.least_epoch_at
+    witnesses: list[str] = []  # see consensus.messages.Order
 
 
 class AbandonGaps(Call, kw_only=True):
