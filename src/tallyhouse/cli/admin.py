@@ -29,7 +29,7 @@ from tallyhouse.config.profile import (
     write_profile,
 )
 from tallyhouse.errors import Conflict, Invalid, Unavailable
-from tallyhouse.model.view import View
+from tallyhouse.model.view import View, balancer_of
 from tallyhouse.text import counted, printable
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Call, new_request
@@ -259,7 +259,8 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     except BaseException:
         shutil.rmtree(folder)  # so that the command can be run again
         raise
-    _edit_profiles(dir, lambda nodes: nodes | {name: address})
+    known = {*view.nodes, *view.former}
+    _edit_profiles(dir, lambda nodes: nodes if balancer_of(nodes, known) else nodes | {name: address})
     click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
     click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
     if set(view.former.get(name, ())) - {address}:
