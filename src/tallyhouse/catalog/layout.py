@@ -44,17 +44,18 @@ def step(
     loads: Mapping[int, float],
     steady: Set[int] = frozenset(),
     stalled: Set[int] = frozenset(),
+    absent: Set[str] = frozenset(),
 ) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
-    `up` nodes run and can write. `crowded` ones still have workers.
+    `up` nodes run and can write. `crowded` ones still have workers. `absent` ones have long not been up.
     A `sound` group has exactly its listed nodes as members, all voting and with whole history.
     A `steady` one lacks only a minority, which are not up or are leaving, and were not joining it.
     A `stalled` shard is new, and has not got started. `loads` are the shards', as measured.
     """
     plan = _Plan(view, up, sound, steady, loads)
     shards = plan.wanted_shards() if view.shards is None else view.shards
-    plan.vacate()
+    plan.vacate(absent)
     plan.found_again(stalled)
     plan.spread_replicas()  # before new shards fill a new node, so that it relieves the jobs that exist
     plan.add_shards(shards)
@@ -124,10 +125,11 @@ class _Plan:
         self.born[group] = self._version
         return nodes
 
-    def vacate(self) -> None:
+    def vacate(self, absent: Set[str]) -> None:
         """A group is never sound with a node that is dead or cannot join, so those do not wait for that."""
         for group, nodes in enumerate(self.groups):
-            for node in [node for node in nodes if self._nodes[node].leaving]:
+            given_up = absent & set(self.joining.get(group, ()))
+            for node in [node for node in nodes if self._nodes[node].leaving or node in given_up]:
                 spare = [other for other in self._takers if other not in nodes]
                 may_be_stuck = node not in self._up or node in self.joining.get(group, ())
                 if spare and (group in self._movable or may_be_stuck):

@@ -33,6 +33,7 @@ HAND_OVER_S = 0.4  # for one to end before the next begins
 DRIFT = 0.25  # of a shard's load, before the catalog is told again
 FOUNDING_S = 10.0  # for a new shard to find a leader, before it is laid out afresh,
 LONGEST_FOUNDING_S = 80.0  # doubling each time up to this
+JOINING_S = 15.0  # for which a node may be down, before another takes the replicas that it was to get
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +67,7 @@ class _Steward:
         self._told: dict[int, float] | None = None  # the loads that the catalog has
         self._relister, self._introducer = Relister(router), introducer
         self._foundings: dict[int, _Founding] = {}
+        self._down_since: dict[str, float] = {}
 
     async def look(self, view: View) -> None:
         with contextlib.suppress(TallyhouseError):
@@ -101,9 +103,13 @@ class _Steward:
         crowded = {node for node, workers in live.nodes.items() if workers}
         leaving = {name for name, info in view.nodes.items() if info.leaving}
         sound, steady = _sound(view, replicas), _steady(view, replicas, up - leaving)
-        return layout.step(
-            view, up, crowded, sound, self._balancer.loads, steady, self._stalled(view, replicas)
-        )
+        stalled, absent = self._stalled(view, replicas), self._absent(view, up)
+        return layout.step(view, up, crowded, sound, self._balancer.loads, steady, stalled, absent)
+
+    def _absent(self, view: View, up: set[str]) -> set[str]:
+        now, down = monotonic(), {node for nodes in view.joining.values() for node in nodes} - up
+        self._down_since = {node: self._down_since.get(node, now) for node in down}
+        return {node for node, since in self._down_since.items() if now - since > JOINING_S}
 
     def _stalled(self, view: View, replicas: Survey) -> set[int]:
         now, leaders, before = monotonic(), leaders_of(view, replicas), self._foundings
