@@ -13,6 +13,7 @@ from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.job import JobInfo, check_name, encode_input
+from tallyhouse.model.teams import unqualified
 from tallyhouse.wire.api import (
     AUDIT_EVENTS,
     UNSEEN,
@@ -92,7 +93,7 @@ class Client:
 
         `input`, `paused` and `start_at` (Unix time on this machine's clock) count only when it creates.
         """
-        check_name("a job's name", name)
+        check_name("a job's name", unqualified(name) if isinstance(name, str) else name)
         defines = definition or input is not None or paused or start_at is not None
         spec = make_spec(definition) if defines else None
         standing = None if input is None else encode_input(input)

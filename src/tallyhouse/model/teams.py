@@ -44,6 +44,11 @@ def own_name(listed: str) -> str:
     return listed.rpartition(_SEPARATOR)[2]
 
 
+def unqualified(name: str) -> str:
+    """Without a team in front, which does not count toward a name's length."""
+    return re.sub(f"^{PATTERN}{QUALIFIER}(?=.)", "", name)
+
+
 def name_for(viewer: Viewer, team: str, name: str) -> str:
     """The name by which the viewer finds a job."""
     return f"{team}{QUALIFIER}{name}" if team and viewer is None else name

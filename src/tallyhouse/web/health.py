@@ -1,6 +1,8 @@
 """Operations on the cluster as a whole, and this node's health checks."""
 
-from typing import Any
+from typing import Annotated, Any
+
+from msgspec import Meta
 
 from tallyhouse.errors import Unavailable
 from tallyhouse.web.exchange import Exchange
@@ -14,7 +16,7 @@ class CapacityQuery(Strict):
 
 
 class AuditQuery(Strict):
-    job: Name | None = None
+    job: Annotated[str, Meta(min_length=1)] | None = None  # with its team, it may be longer than a name
     limit: AuditLimit = AUDIT_EVENTS
 
 
