@@ -134,7 +134,7 @@ def count_supply(
 ) -> Supplies:
     leavers = leases.leavers
     out_of_reach = _out_of_reach(roster, roster.able()) if leavers.are_wanted else None
-    claims = roster.claims.strongest(now)
+    claims = roster.claims.strongest(now, roster.matches)
     soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
     if claims:
         claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])

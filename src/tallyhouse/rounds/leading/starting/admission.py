@@ -44,6 +44,7 @@ from tallyhouse.rounds.leading.starting import rivals
 from tallyhouse.rounds.leading.starting.arrears import Arrears
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
+from tallyhouse.rounds.leading.starting.occupancy import Occupancy
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import may_start
@@ -60,7 +61,7 @@ from tallyhouse.rounds.leading.starting.slots import (
 )
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Open
-from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import Claim, Supply
 
@@ -77,7 +78,7 @@ class Admission:
 
     def __init__(
         self,
-        jobs: Jobs,
+        machine: Machine,
         fleet: Fleet,
         overload: Overload,
         arrears: Arrears,
@@ -85,7 +86,8 @@ class Admission:
         must_wait: Callable[[JobSpec, float], bool],
     ) -> None:
         self._arrears, self._surroundings = arrears, surroundings
-        self._jobs, self._fleet, self._overload, self._must_wait = jobs, fleet, overload, must_wait
+        self._jobs, self._fleet, self._overload, self._must_wait = machine.jobs, fleet, overload, must_wait
+        self._occupancy = Occupancy(machine)
         self._lines: dict[Need, Line] = {}
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
         self._serials = itertools.count()
@@ -232,7 +234,7 @@ class Admission:
         is_weighed = others or self._fleet.cells.are_allowed
         weight = self._waiting_weight(line, priority) if is_weighed else head.spec.weight
         line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
-        line.claims = []
+        line.claims, held = [], self._held(head, need, others)
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
             is_short = seats_lacking(specs[tag], supply, demand, supply.room) > 0
@@ -241,7 +243,14 @@ class Admission:
             saves = slots if line.is_saving(clock) else 0
             seats = needed_of(specs[tag], supply) if is_short or saves else 0
             claim = Claim(part, priority, head.id, turn, line.lead(head.spec), saves, weight, seats)
-            line.claims.append(self._with_demand(claim))
+            line.claims.append(self._with_demand(replace(claim, held=held)))
+
+    def _held(self, job: Job, need: Need, others: list[Rival]) -> float:
+        if all(rival.claim.need.team == job.spec.team for rival in others):
+            return 0.0
+        demand = self._demand.get(need.untimed, Demand())
+        seats = self._occupancy.slots(job.spec, self._opened_by_job, self._clock)
+        return max(0.0, seats - demand.untried - demand.blocked)
 
     def _with_demand(self, claim: Claim) -> Claim:
         demand = self._demand.get(claim.need.untimed, Demand())
@@ -274,6 +283,7 @@ class Admission:
         """The rivals that are ahead of it, and what they all may take.
 
         A head waits its turn only once its rivals can see its claim, by which they catch up with it.
+        One whose claim was left out among many keeps its own clock near theirs.
         """
         others, spec, untried = self._rivals_of(job, need), job.spec, self._demand[need.untimed].untried
         if not others:
@@ -284,8 +294,14 @@ class Admission:
             line.catch_up(rank, rivals.front_turn(others, spec.priority))
             if self._is_seen(job, need):
                 turn, lead = line.turn(rank), line.lead(spec)
+            elif any(rival.claim.team for rival in others) and not self._is_new(job):
+                lead = line.lead(spec)
+                turn = min(line.turn(rank), rivals.last_turn(others, spec.priority) + 2 * lead)
+                line.advance(rank, turn - line.turn(rank))
         place = turn if lead and not self._is_new(job) else math.inf
-        own = Claim(need, spec.priority, job.id, place, untried=untried)
+        held = self._held(job, need, others)
+        own = Claim(need, spec.priority, job.id, place, untried=untried, seats=needed, held=held)
+        others = rivals.by_holdings(own, others)
         return rivals.ahead_of(others, spec.priority, turn, lead), rivals.crowd_of(others, own)
 
     def _unheard_of(self, job: Job, need: Need, untried: int, needed: int) -> Crowd:
@@ -329,6 +345,7 @@ class Admission:
         """After it has opened so many rounds, if it can open another."""
         spec = job.spec
         line.shares.served(rank)
+        self._occupancy.started(spec, count)
         line.advance(rank, spec.fanout * count * line.stride)
         line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout * count)
         self._started = max(self._started, line.started)

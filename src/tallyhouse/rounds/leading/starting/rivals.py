@@ -5,10 +5,11 @@ supply, the claims on any of the same workers. Those of other lines are that nee
 
 A rival is **ahead** of a job if its priority is higher, or if that is the same and its turn is earlier. A
 turn is a time on the virtual clock of model/fairness.py. Lines that share workers keep their clocks together,
-so jobs get slots by their weights wherever they are. A line's clock only ever moves forward to meet another.
+so jobs get slots by their weights wherever they are. A line's clock moves forward to meet another.
 
 Teams get equal shares. So while a line has a rival of another team, its turn goes by the seats that the whole
-line has had, at the line's share of its team's weight.
+line has had, at the line's share of its team's weight. But tasks differ in length, so a team that holds
+clearly fewer slots than another is ahead of it, whatever their turns.
 
 A job with a rival ahead starts only on free slots which that rival cannot use, or is not saving. It saves
 them for only so long, as from the jobs in its own line (see admission.py).
@@ -19,14 +20,18 @@ with it to start as much as it does. Together they then take each slot once.
 """
 
 import math
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from tallyhouse.model.job import Need
 from tallyhouse.wire.mesh import CLAIM_S, Claim, Supply
 
 ALL_SLOTS = 1 << 40
 RENEW_S = CLAIM_S / 3
+LEVEL_SHARE = 0.05  # of its slots, by which a team may differ from another, or else by a round's worth
 
 
 class Rival(NamedTuple):
@@ -60,17 +65,68 @@ def rivals_in(supply: Supply) -> list[Rival]:
 
 def front_turn(rivals: Iterable[Rival], priority: int) -> float:
     """A line whose clock is behind this has been idle, or has only just begun, and is owed nothing."""
-    peers = (rival.claim for rival in rivals if rival.claim.priority == priority and rival.claim.job)
-    return max((claim.turn - 2 * claim.lead for claim in peers), default=-math.inf)
+    return max((claim.turn - 2 * claim.lead for claim in _peers(rivals, priority)), default=-math.inf)
+
+
+def last_turn(rivals: Iterable[Rival], priority: int) -> float:
+    return max((claim.turn for claim in _peers(rivals, priority)), default=math.inf)
+
+
+def _peers(rivals: Iterable[Rival], priority: int) -> list[Claim]:
+    return [rival.claim for rival in rivals if rival.claim.priority == priority and rival.claim.job]
+
+
+class _Team(NamedTuple):
+    weight: float
+    held: float
+    widest: int  # the most seats that any of its lines waits for
+
+
+def _teams(own: Claim, rivals: Iterable[Rival]) -> dict[str, _Team]:
+    """None unless there are several."""
+    lines: dict[str, dict[int, Claim]] = defaultdict(dict)
+    for claim in own, *_peers(rivals, own.priority):
+        lines[claim.need.team][claim.job] = claim
+    return {team: _sum_up(claims.values()) for team, claims in lines.items() if len(lines) > 1}
+
+
+def _sum_up(claims: Collection[Claim]) -> _Team:
+    shown = sum(claim.weight for claim in claims), sum(claim.held for claim in claims)
+    weight, held = max([shown, *(claim.team for claim in claims if claim.team)])
+    return _Team(weight, held, max(claim.seats for claim in claims))
 
 
 def team_stride(own: Claim, rivals: Iterable[Rival]) -> float:
     """By how much each seat advances the line's turn. It is 0 if no other team is waiting."""
-    peers = {rival.claim.job: rival.claim for rival in rivals if rival.claim.priority == own.priority}
-    peers.pop(0, None)
-    if all(claim.need.team == own.need.team for claim in peers.values()):
-        return 0.0
-    return 1 + sum(claim.weight for claim in peers.values() if claim.need.team == own.need.team) / own.weight
+    teams = _teams(own, rivals)
+    return teams[own.need.team].weight / own.weight if teams else 0.0
+
+
+def by_holdings(own: Claim, rivals: list[Rival]) -> list[Rival]:
+    """With the first turn for teams that hold clearly fewer slots, and the last for those with more.
+
+    The own team's seats that are on their way count twice, as others still count those slots as theirs.
+    """
+    teams = _teams(own, rivals)
+    if not teams:
+        return rivals
+    ours, mates = teams[own.need.team], (own, *_peers(rivals, own.priority))
+    held = ours.held + 2 * sum(claim.untried for claim in mates if claim.need.team == own.need.team)
+
+    def placed(claim: Claim) -> Claim:
+        if claim.priority != own.priority or not claim.job or claim.need.team == own.need.team:
+            return claim
+        theirs = teams[claim.need.team]
+        slack = max(ours.widest, theirs.widest, LEVEL_SHARE * min(held, theirs.held))
+        if abs(theirs.held - held) <= slack:
+            return claim
+        if theirs.held > held:
+            return replace(claim, turn=math.inf)
+        return replace(
+            claim, turn=-math.inf, saves=claim.saves and claim.saves + math.ceil(held - theirs.held)
+        )
+
+    return [Rival(placed(claim), room) for claim, room in rivals]
 
 
 def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -> list[Rival]:
@@ -84,17 +140,23 @@ def ahead_of(rivals: Iterable[Rival], priority: int, turn: float, lead: float) -
     return [rival for rival in rivals if is_ahead(rival.claim)]
 
 
-def crowd_of(rivals: Iterable[Rival], own: Claim) -> Crowd:
-    taking = wanting = blocked = firsts = 0
+def crowd_of(rivals: list[Rival], own: Claim) -> Crowd:
+    """Another team's lines together start as much as this one. Its own team's may all be let go at once."""
+    taking = wanting = 0.0
+    blocked = firsts = 0
+    foreign = Counter(claim.need.team for claim in _peers(rivals, own.priority))
+    del foreign[own.need.team]
     for claim, room in rivals:
         may_start = claim.seats and (claim.saves or claim.seats <= room[0])
         is_before = may_start and _order(claim) < _order(own)
-        is_level = may_start and claim.priority == own.priority
-        seats = claim.untried + (claim.seats if is_before else 0) + (own.untried if is_level else 0)
+        is_mate = foreign and claim.need.team == own.need.team
+        is_level = (may_start or is_mate) and claim.priority == own.priority and claim.turn < math.inf
+        alike = own.untried / foreign.get(claim.need.team, 1) if is_level else 0
+        seats = claim.untried + (claim.seats if is_before else 0) + alike
         taking += min(seats, room[-1])
         if claim.priority >= own.priority:
             wanting, blocked, firsts = wanting + seats, blocked + claim.blocked, firsts + is_before
-    return Crowd(taking, wanting, blocked, firsts > 0)
+    return Crowd(round(taking), round(wanting), blocked, firsts > 0)
 
 
 def _order(claim: Claim) -> tuple[int, float, int]:
