@@ -25,7 +25,9 @@ an empty input. The check of numbering only raised an alarm.
 
 **Limits.** The leader's state is the reference. If a leader's own memory changed and its apply did not fail, its followers would raise the alarm and take that
 state. Checking before they acknowledge would put their apply in every commit's path. A wrong grade that 0.5.0 has already sealed stays sealed.
-The rehearsal tries up to three splits in an entry, within a bound on its work.
+The rehearsal stops after about a minute's work, and replicas that then differ mend themselves. Its first version tried every split of an entry, and ran out of
+work on a real log of a `map` with waves and an update every 0.7 s. It now builds on the splits that it has found, and tries each distinct grouping once.
+It took 16 to 36 s on such logs, 6 s with an update every 2 s, and 0.2 s with none.
 
 **Cost.** Shard format 7 and link protocol 7. The leader decodes each entry, and every replica hashes a little of it; neither was measured. The first start
 after the upgrade applies the log twice, and can wait up to 15 s if replicas disagree.

@@ -41,7 +41,7 @@ def first_applied(log, version):
 
 
 @pytest.mark.parametrize("version", [6, FORMAT])
-@pytest.mark.parametrize("updates_before", [(), (4,), (3, 7)])
+@pytest.mark.parametrize("updates_before", [(), (4,), (3, 7), (2, 3, 4, 5)])
 @pytest.mark.parametrize("fields", [{}, WAVES])
 def test_from_every_snapshot(fields, updates_before, version):
     entries, states, first = first_applied(log_of(fields, updates_before), version)

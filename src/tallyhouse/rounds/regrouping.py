@@ -6,23 +6,26 @@ leader had numbered them. So an entry that comes out otherwise is tried again wi
 """
 
 import gc
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import chain, combinations, islice, pairwise
+from itertools import chain, combinations, groupby, islice, pairwise, product
 
+from tallyhouse.model.job import JobSpec
 from tallyhouse.model.question import short_hash
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.settling import Splits
-from tallyhouse.wire.mesh import round_key
+from tallyhouse.rounds.replicated.settling import LONG_RUN, Splits
+from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.wire.mesh import job_of, round_key
 
 LAST_FORMAT = 6
-MOST_SPLITS = 3
-MOST_TRIALS = 2048  # of one entry
-MOST_WORK_BYTES = 512 << 20  # of snapshots and entries, that all trials may read
+AS_IN_MEMORY = Splits(by_value=False)
+MOST_SPLITS = 3  # more than the last entry needed
+MOST_ADDITIONS = 5000  # sets of those, that are tried on one entry
+MOST_WORK_BYTES = 4 << 30  # of snapshots and entries, that all trials may read: about a minute's work
 TRIAL_BYTES = 16 << 10  # that each counts as besides
+ROUND_BYTES = 64  # that grouping a round counts as
 
 
 @dataclass
@@ -52,7 +55,8 @@ class _Rehearsal:
     def __init__(self, state: bytes | None) -> None:
         self.found = Review()
         self._state, self._since = state, list[bytes]()  # a snapshot, and the entries applied after it
-        self._work_bytes = 0
+        self._objects: dict[int, JobSpec] = {}  # that a snapshot of its own merged, by round or job's round 0
+        self._latest, self._work_bytes = AS_IN_MEMORY, 0
 
     def run(self, entries: list[bytes]) -> None:
         machine = self._rewound()
@@ -60,34 +64,56 @@ class _Rehearsal:
             if entry.format > LAST_FORMAT:
                 return
             self.found.is_doubtful |= entry.numbering not in (None, machine.numbering)
-            _apply(machine, data, None)
-            if following.numbering not in (None, machine.numbering) and _places(entry):
+            self._guess(data)
+            _apply(machine, data, self._latest)
+            may_regroup = len(entry.seals) > 1 and self._work_bytes < MOST_WORK_BYTES
+            if following.numbering not in (None, machine.numbering) and may_regroup:
                 machine = self._regrouped(data, entry, following) or machine
             self.found.is_doubtful |= following.numbering not in (None, machine.numbering)
             self._since.append(data)
 
+    def _guess(self, data: bytes) -> None:
+        if self._latest != AS_IN_MEMORY:
+            self.found.splits[short_hash(data)] = self._latest
+
     def _regrouped(self, data: bytes, entry: Entry, following: Entry) -> Machine | None:
-        if self._work_bytes < MOST_WORK_BYTES:
-            self._state, self._since = bytes(snapshot.capture(self._rewound())()), []
-        for splits in islice(self._candidates(entry), MOST_TRIALS):
-            self._work_bytes += len(self._state or b"") + len(data) + TRIAL_BYTES
-            if self._work_bytes >= MOST_WORK_BYTES:
-                break
+        machine = self._rewound()
+        self._state, self._since = bytes(snapshot.capture(machine)()), []
+        seals = [seal for place, seal in enumerate(entry.seals) if place not in entry.alike]
+        self._objects = {key: round_.spec for key, round_ in machine.open.items()}
+        self._objects |= {round_key(job.id, 0): job.spec for job in machine.jobs.values()}
+        for splits in self._candidates([machine.open[round_key(seal.job_id, seal.round)] for seal in seals]):
+            self._work_bytes += len(self._state) + len(data) + TRIAL_BYTES
             machine = self._rewound()
             _apply(machine, data, splits)
             if machine.numbering == following.numbering:
-                self.found.splits[short_hash(data)] = splits
+                self._latest = self.found.splits[short_hash(data)] = splits
                 return machine
             machine.close()
         return None
 
-    def _candidates(self, entry: Entry) -> Iterator[Splits]:
-        """The likeliest first. A definition's rounds have numbers in a row, so few places part them."""
-        latest = islice(reversed(self.found.splits.values()), 1)
-        return chain(latest, *(combinations(_places(entry), count) for count in range(MOST_SPLITS + 1)))
+    def _candidates(self, rounds: list[Round]) -> Iterator[Splits]:
+        """One for each way to group them, the likeliest first. A definition's rounds are in a row."""
+        runs = _runs(rounds, Splits(True), LONG_RUN)
+        least = LONG_RUN if runs else 2  # shorter runs differ only in the names that they keep
+        places, tried = sorted(chain(*_runs(rounds, Splits(True), least))), set()
+        known = self._latest.starts
+        bases = dict.fromkeys([known, *combinations(known, max(0, len(known) - 1)), ()])
+        additions = chain(*(combinations(places, count) for count in range(MOST_SPLITS + 1)))
+        for more in islice(additions, MOST_ADDITIONS):
+            for base, by_value in product(bases, (False, True)):
+                self._work_bytes += ROUND_BYTES * len(rounds)
+                if self._work_bytes >= MOST_WORK_BYTES:
+                    return
+                splits = Splits(by_value, tuple(sorted({*base, *more})))
+                if (runs := _runs(rounds, splits, least)) not in tried:
+                    tried.add(runs)
+                    yield splits
 
     def _rewound(self) -> Machine:
         machine = Machine() if self._state is None else snapshot.restore(self._state)
+        for key, spec in self._objects.items():
+            (machine.open.get(key) or machine.jobs[job_of(key)]).spec = spec
         for data in self._since:
             _apply(machine, data, self.found.splits_of(data))
         return machine
@@ -101,7 +127,7 @@ def _apply(machine: Machine, data: bytes, splits: Splits | None) -> None:
     machine.records = []
 
 
-def _places(entry: Entry) -> list[int]:
-    """The rounds at which one of its groups could have begun."""
-    counts = Counter(seal.job_id for seal in entry.seals)
-    return sorted(round_key(seal.job_id, seal.round) for seal in entry.seals if counts[seal.job_id] > 1)
+def _runs(rounds: list[Round], splits: Splits, least: int) -> tuple[tuple[int, ...], ...]:
+    """The keys of each group that has at least so many."""
+    groups = (tuple(round_.key for round_ in group) for _, group in groupby(rounds, splits.group_of))
+    return tuple(group for group in groups if len(group) >= least)

@@ -8,7 +8,7 @@ import math
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from itertools import count, groupby
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.msgpack import encode
 from msgspec.structs import astuple, replace
@@ -32,7 +32,17 @@ REVIEW_S = 30.0  # after the seal of a round of such a job, by when its straggle
 LONG_RUN = 4  # of a job's seals in one entry
 
 Sealing = tuple[Round, SealRecord, bytes]  # the last is its contributors
-Splits = tuple[int, ...]  # round keys, in order. Each begins a group, even if its definition is equal.
+
+
+class Splits(NamedTuple):
+    """Which rounds' definitions count as one."""
+
+    by_value: bool  # or else only those that are one object, as before format 7: see rounds/regrouping.py
+    starts: tuple[int, ...] = ()  # round keys, in order, each of which begins another all the same
+
+    def group_of(self, round_: Round) -> tuple[object, ...]:
+        spec = round_.spec if self.by_value else id(round_.spec)
+        return round_.key >> 32, bisect_right(self.starts, round_.key), spec
 
 
 class Settling:
@@ -52,9 +62,8 @@ class Settling:
         sealing = list(zip(rounds, entry.seals, entry.contributors, strict=True))
         long_runs = [self._with_alike(sealing[place], alike) for place, alike in entry.alike.items()]
         others = (each for place, each in enumerate(sealing) if place not in entry.alike)
-        runs = [
-            list(run) for _, run in groupby(others, lambda each: _group_of(each[0], entry.format, splits))
-        ]
+        group_of = (splits or Splits(by_value=entry.format > 6)).group_of
+        runs = [list(run) for _, run in groupby(others, lambda each: group_of(each[0]))]
         if entry.format > 3:
             for long_run in long_runs:
                 self._keep_names(long_run.rounds)
@@ -246,13 +255,6 @@ class Settling:
         if machine.jobs.format == 4 or (machine.jobs.format > 4 and not following.may_settle):
             machine.jobs.originals.keep([following.key])
             following.held_s = following.held_by(seal, machine.clock)
-
-
-def _group_of(round_: Round, version: int, splits: Splits | None) -> tuple[object, ...]:
-    """Before format 7 this went by identity. rounds/regrouping.py finds the splits where that has changed."""
-    if version < 7 and splits is None:
-        return round_.key >> 32, id(round_.spec)
-    return round_.key >> 32, bisect_right(splits or (), round_.key), round_.spec
 
 
 def _are_alike(run: list[Sealing]) -> bool:
