@@ -9,7 +9,7 @@ import functools
 import marshal
 import weakref
 from collections import OrderedDict, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from enum import Enum
 from types import (
@@ -21,7 +21,7 @@ from types import (
     ModuleType,
     SimpleNamespace,
 )
-from typing import Any
+from typing import Any, cast
 
 from tallyhouse.worker.isolation import views
 from tallyhouse.worker.isolation.outline import slots_of
@@ -137,9 +137,13 @@ def _of_class(kind: Any) -> dict[str, Any]:
         with suppress(Exception):  # from Python 3.14, they are worked out only now
             found["__annotations__"] = kind.__annotations__
     if "_abc_impl" in vars(kind):
-        registered = [each() for each in vars(abc)["_get_dump"](kind)[0]]
-        found[_REGISTERED] = tuple(sorted(registered, key=name_of))
+        found[_REGISTERED] = registered_with(kind)
     return found | {"__qualname__": kind.__qualname__}
+
+
+def registered_with(kind: object) -> tuple[type, ...]:
+    held = vars(abc)["_get_dump"](kind)[0] if "_abc_impl" in vars(kind) else ()
+    return tuple(sorted((one for each in held if (one := each()) is not None), key=name_of))
 
 
 def items(holder: Any) -> list[tuple[Any, Any]] | None:
@@ -148,6 +152,13 @@ def items(holder: Any) -> list[tuple[Any, Any]] | None:
     if not issubclass(base, dict):
         return list(enumerate(list(base.__iter__(holder)))) if base in CONTAINERS else None
     return [item for item in list(base.items(holder)) if not _is_the_interpreters(*item)]
+
+
+def contents(container: Any) -> Sequence[Any]:
+    kind = type(container)
+    if issubclass(kind, dict):
+        return list(dict.values(container))
+    return cast(Sequence[Any], container) if kind is list or kind is tuple else ()
 
 
 def _is_the_interpreters(key: object, value: object) -> bool:

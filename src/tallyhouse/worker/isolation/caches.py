@@ -2,11 +2,15 @@
 
 import functools
 import gc
+import sys
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator
+from enum import Enum
 from pathlib import PurePath
 from types import FunctionType
 from typing import Any
 
+_OF_VALUES = {"datetime", "decimal", "fractions", "uuid"}
 Entry = tuple[tuple[Any, ...], dict[str, Any], object]  # the arguments, those by name, and the result
 
 
@@ -38,7 +42,7 @@ def entries(function: Any) -> Iterator[Entry]:
         args, named = (parts, ()) if mark is None else (parts[:mark], parts[mark + 1 :])
         if is_data([*args, *named]):
             by_name = dict(zip(named[::2], named[1::2], strict=True))
-            if key in table and is_data(result := function(*args, **by_name)):
+            if key in table and _is_worth_copying(result := function(*args, **by_name)):
                 yield args, by_name, result
 
 
@@ -53,11 +57,40 @@ def fill(function: Any, held: list[Entry]) -> None:
         for _ in range(2):
             for args, by_name, result in held:
                 results.append(result)
-                if function(*args, **by_name) not in [result]:  # the import has cached another
+                if function(*args, **by_name) is not result and not _is_same(
+                    function(*args, **by_name), result
+                ):  # the import has cached another
                     function.cache_clear()
                     break
     finally:
         inner.__code__, inner.__kwdefaults__ = code, defaults
+
+
+def _is_same(cached: object, result: object) -> bool:
+    return is_data(result) and cached == result
+
+
+def _is_worth_copying(value: Any, depth: int = 16) -> bool:
+    """Whether it is data, or an object of the program's own that holds only data."""
+    kind = type(value)
+    home = sys.modules.get(getattr(kind, "__module__", ""))
+    if kind in (dict, Counter, OrderedDict, defaultdict):
+        parts = [*value, *value.values()]
+    elif issubclass(kind, tuple) or kind in (list, set, frozenset):
+        parts = list(value)
+    elif is_data(value) or issubclass(kind, Enum) or getattr(home, "__name__", "") in _OF_VALUES:
+        return True
+    elif all(map(_is_the_programs, kind.__mro__[:-1])) and not hasattr(kind, "__del__"):
+        parts = [object.__getstate__(value)]
+    else:
+        return False
+    return depth > 0 and all(_is_worth_copying(each, depth - 1) for each in parts)
+
+
+def _is_the_programs(kind: type) -> bool:
+    module = getattr(kind, "__module__", "")
+    is_installed = "-packages/" in str(getattr(sys.modules.get(module), "__file__", ""))
+    return not is_installed and module.partition(".")[0] not in sys.stdlib_module_names
 
 
 def is_data(value: Any, depth: int = 16) -> bool:

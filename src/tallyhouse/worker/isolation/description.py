@@ -8,8 +8,8 @@ import functools
 import gc
 import marshal
 import sys
-from collections import deque
-from collections.abc import Callable, Mapping
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tallyhouse.worker.isolation import anatomy, sealed
+from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.changes import has_address
 from tallyhouse.worker.isolation.left_behind import Looks, Onlooker
 from tallyhouse.worker.isolation.pickling import CACHED, IMMUTABLE, is_found_by_name, is_imported, module_of
@@ -26,6 +27,7 @@ from tallyhouse.worker.isolation.renewal import HANDLES
 SCRIPT = "__main__"
 _MANY = 5000  # parts, past which data is compared by its digest
 _DEEP = 50
+_FEW = 3  # large objects of one class are looked into. Any more are the nodes of a mass of data.
 _LONG = 1 << 16  # characters
 # Python's classes whose objects are no more than their attributes.
 _PLAIN_MODULES = {"abc", "collections", "collections.abc", "enum"}
@@ -38,6 +40,7 @@ _PLAIN_CLASSES = {
     ),
     *(("typing", "Generic"), ("typing", "Protocol")),
 }
+_WITH_ATTRIBUTES = np.ndarray, BaseException, frozenset, Counter, defaultdict  # that pickle may drop
 _PICKLING = {"__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"}
 _OF_MODELS = {
     f"__pydantic_{each}__"
@@ -73,6 +76,7 @@ class Node:
     attributes: dict[str, Any] = field(default_factory=dict)
     has_more: bool = False  # attributes, which are a library's business
     items: list[tuple[Any, Any]] | None = None
+    inside: list[tuple[Ref, tuple[int, ...]]] = field(default_factory=list)  # by `anatomy.contents`
     subclasses: list[int] = field(default_factory=list)
 
 
@@ -102,6 +106,8 @@ class Describer:
         self._objects: list[Any] = []
         self._refs: dict[int, Ref] = {}
         self._small: dict[int, object] = {}
+        self._large = Counter[int]()  # by class
+        self._of_large: set[int] = set()  # their dicts of attributes
         self._waiting = deque[int]()
 
     def describe(self, roots: tuple[object, ...]) -> Description:
@@ -158,7 +164,9 @@ class Describer:
             is_known = id(value) in self._places or module_of(kind).startswith("typing")
             is_costly = node.is_carried and not node.copy
             node.digest = None if is_known else sealed.UNKNOWN if is_costly else sealed.digest(value)
-            if not (self._is_ours(kind) and issubclass(kind, np.ndarray | BaseException | frozenset)):
+            if node.is_carried and self._is_plain(kind):
+                node.inside = list(self._described_inside(value))
+            if not (self._is_ours(kind) and issubclass(kind, _WITH_ATTRIBUTES)):
                 return
         elif id(value) in self._names:
             node.module = self._names[id(value)]
@@ -173,8 +181,21 @@ class Describer:
                 node.digest = sealed.digest(native_defaults(value))
                 attributes = {key: each for key, each in attributes.items() if self._is_written(key, each)}
         node.attributes = {name: self._shape(each) for name, each in attributes.items() if type(name) is str}
-        if (items := anatomy.items(value)) is not None:
+        if not node.is_sealed and (items := anatomy.items(value)) is not None:
             node.items = [(self._shape(key), self._shape(each)) for key, each in items]
+
+    def _described_inside(self, mass: object) -> Iterator[tuple[Ref, tuple[int, ...]]]:
+        """Such as one row of a large table that a variable also holds."""
+        waiting, seen = deque[tuple[object, tuple[int, ...]]]([(mass, ())]), {id(mass)}
+        while waiting:
+            holder, steps = waiting.popleft()
+            for at, each in enumerate(anatomy.contents(holder)):
+                if type(each) not in PLAIN and id(each) not in seen:
+                    seen.add(id(each))
+                    if id(each) in self._refs:
+                        yield self._refs[id(each)], (*steps, at)
+                    elif len(steps) < _DEEP and gc.is_tracked(each):
+                        waiting.append((each, (*steps, at)))
 
     def _refer(self, part: Any) -> Ref | None:
         if id(part) in self._refs:
@@ -201,11 +222,21 @@ class Describer:
             return hasattr(value, "__name__") and sys.modules.get(value.__name__) is not value
         if kind in anatomy.SCALARS:
             return False
-        if kind is CellType or kind is functools.partial:
+        if kind is CellType or kind is functools.partial or id(value) in self._of_large:
             return True
         if issubclass(kind, set) and not {*map(type, set.__iter__(value))} <= {*PLAIN}:
             return False  # nothing says which of its members stands for which
-        return self._is_plain(kind) and self._is_small(value, object) and not self._leaves_out_a_handle(value)
+        is_cheap = self._is_plain(kind) and (self._is_small(value, object) or self._holds_masses(value))
+        return is_cheap and not self._leaves_out_a_handle(value)
+
+    def _holds_masses(self, value: object) -> bool:
+        """Whether it is an object such as a model, of which only some attributes are large."""
+        space = anatomy.attributes(value).get("__dict__", ())
+        self._large[kind := id(type(value))] += 1
+        if anatomy.base_of(type(value)) is not object or len(space) > _DEEP or self._large[kind] > _FEW:
+            return False
+        self._of_large.add(id(space))
+        return True
 
     def _is_ours(self, kind: type) -> bool:
         module = module_of(kind)
@@ -260,8 +291,12 @@ class Describer:
         held = anatomy.attributes(value)
         held |= held.pop("__dict__", {})
         has_number = any(str(name).lstrip("_") in {*HANDLES, "pid"} for name in held)
-        copy = sealed.copy(held, self._places, lambda part: issubclass(type(part), type | FunctionType))
+        copy = sealed.copy(held, self._places, _is_no_handle)
         return has_number or has_address([*held.values()]) or not copy
+
+
+def _is_no_handle(part: object) -> bool:
+    return issubclass(type(part), type | FunctionType) or type(part) is np.ndarray or is_data(part)
 
 
 def native_defaults(kind: type) -> object:

@@ -6,9 +6,11 @@ names the thing. Otherwise the thing is `left_behind`.
 
 import sys
 from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from importlib import import_module
-from types import ModuleType
+from types import ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from tallyhouse.errors import Invalid
@@ -40,6 +42,8 @@ class Likeness:
         self._candidates: dict[int, tuple[Any, Path]] = {}  # by number: what this process has in its place
         self._taken: set[int] = set()
         self._settled: dict[int, Any] = {}
+        self._stand_ins = 0
+        self._partial: list[int] = []  # made with stand-ins, which an import may make needless
         self._replaced: list[object] = []  # kept, so that no finalizer deletes what the new value names
 
     def of_roots(self, roots: tuple[object, ...]) -> Any:
@@ -53,6 +57,8 @@ class Likeness:
         """Those that have been imported since the last call."""
         names = [name for name in self._unseen if name in sys.modules]
         found = [(self._unseen.pop(name), sys.modules[name], Path(name)) for name in names]
+        while found and self._partial:
+            self._settled.pop(self._partial.pop(), None)
         self._pair(deque([*found, *more]))
         for each in (*found, *more):
             self._part(*each)
@@ -78,6 +84,11 @@ class Likeness:
         self._candidates[number] = value, path
         self._taken.add(id(value))
         pairs = []
+        if node.inside and id(value) in self._restored:
+            for ref, held_there in _inside(value, node):
+                pairs += self._pin(ref, held_there, path)
+        if issubclass(type(value), SimpleNamespace) and type(node.attributes.get("__dict__")) is Ref:
+            pairs += self._pin(node.attributes["__dict__"], vars(value), path)
         if node.recipe:
             pairs += [(*each, path) for each in _arguments(node.recipe, anatomy.recipe(value)) or ()]
         held = anatomy.attributes(value) if node.attributes else {}
@@ -86,6 +97,15 @@ class Likeness:
         if node.items:
             for (key, each), (own_key, own) in zip(node.items, _aligned(node, value), strict=True):
                 pairs += [(key, own_key, path), (each, own, self._step(path, key))]
+        return pairs
+
+    def _pin(self, ref: Ref, value: object, path: Path) -> list[tuple[Any, Any, Path]]:
+        """Pairs them whatever was paired before, since what holds that value cannot be given another."""
+        if (before := self._candidates.get(ref.number)) and before[0] is not value:
+            self._taken.discard(id(self._candidates.pop(ref.number)[0]))
+        pairs = self._pairs_in(ref, value, path)
+        if before:
+            self._candidates.setdefault(ref.number, before)
         return pairs
 
     def _has_digest(self, node: Node, value: Any, path: Path) -> bool:
@@ -113,6 +133,7 @@ class Likeness:
         except _CannotMake as error:
             if path.is_named and error.node.is_reached:
                 raise _refusal(path) from error.__cause__
+            self._stand_ins += 1
             return left_behind.stand_in(path.text, self._looks(shape, error.node))
 
     def _looks(self, shape: Any, lacking: Node) -> left_behind.Looks:
@@ -147,7 +168,7 @@ class Likeness:
             except Exception as error:
                 raise _CannotMake(node) from error
             if number not in self._settled:  # or one of its own parts has led back to it
-                self._settled[number] = found
+                self._settled[number], stand_ins = found, self._stand_ins
                 try:
                     self._fill(node, found, path)
                 except Invalid:
@@ -157,6 +178,8 @@ class Likeness:
                     node.can_be_made, node.copy = False, None
                     self._replaced.append(self._candidates.pop(number, None))
                     raise _CannotMake(node) from error
+                if own is _MISSING and self._stand_ins > stand_ins and not node.is_reached:
+                    self._partial.append(number)
         return self._settled[number]
 
     def _sealed(self, node: Node, own: Any, path: Path) -> Any:
@@ -228,6 +251,16 @@ class Likeness:
             for each in wanted:
                 with suppress(TypeError):  # a native class has built it
                     anatomy.set_attribute(each, "__bases__", each.__bases__)  # which puts it last
+
+
+def _inside(mass: object, node: Node) -> Iterator[tuple[Ref, object]]:
+    @cache
+    def contents_at(steps: tuple[int, ...]) -> Sequence[object]:
+        return anatomy.contents(contents_at(steps[:-1])[steps[-1]] if steps else mass)
+
+    for ref, steps in node.inside:
+        with suppress(IndexError):  # another thread changed it while it was packed
+            yield ref, contents_at(steps[:-1])[steps[-1]]
 
 
 def _order_attributes(holder: object, names: list[str]) -> None:

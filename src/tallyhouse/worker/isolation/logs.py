@@ -3,14 +3,20 @@
 All of a handler's processes write to one socket, which keeps each packet whole. They wait if it is full.
 """
 
+import io
 import json
 import logging
 import os
 import socket
 import struct
 import threading
+from collections import deque
+from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tallyhouse.errors import Invalid
+from tallyhouse.worker.isolation.pickling import globals_of, is_imported, module_of
+from tallyhouse.worker.isolation.reach import Reach
 from tallyhouse.worker.process import log, private
 
 _PACKET_BYTES = 1 << 15
@@ -68,6 +74,28 @@ class Listener:
             for handler in self._handlers[logger]:
                 if record.levelno >= handler.level:
                     handler.handle(passed if isinstance(passed, logging.LogRecord) else record)
+
+
+def out_of_sight(reach: Reach, own: dict[str, ModuleType]) -> list[str]:
+    """The worker's handlers that may collect records where an isolated handler would look for them."""
+    found = []
+    for logger in [logging.root, *logging.root.manager.loggerDict.copy().values()]:
+        for each in getattr(logger, "handlers", ()):
+            what = f"the {type(each).__name__} of the logger {getattr(logger, 'name', '')!r}"
+            if type(stream := getattr(each, "stream", None)) is io.StringIO and id(stream) in reach.objects:
+                raise Invalid(
+                    f"it uses the text that {what} collects, and records go only to the worker's. Add that "
+                    "handler in a hook with @worker.on_start(per_process=True)"
+                )
+            if (home := module_of(type(each))) in own or not is_imported(home):
+                held = [*vars(each).values(), *_variables_of(type(each).emit)]
+                if any(type(one) in (list, deque) and id(one) in reach.objects for one in held):
+                    found.append(what)
+    return found
+
+
+def _variables_of(method: object) -> list[object]:
+    return list(globals_of(method).values()) if type(method) is FunctionType else []
 
 
 def _setting(logger: logging.Logger) -> Setting:

@@ -12,7 +12,7 @@ import cloudpickle
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import imports, patches, pickling, renewal, setup_calls, views
+from tallyhouse.worker.isolation import imports, logs, patches, pickling, renewal, setup_calls, views
 from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.changes import Change, Comparison, Holders
 from tallyhouse.worker.isolation.description import Describer
@@ -68,7 +68,7 @@ class Parcel:
         spare: dict[str, object],
     ) -> list[str]:
         script, hooks = sys.modules["__main__"], start_hooks.saying(True)
-        patched, unpatched = patches.find(own)
+        patched, unpatched = patches.find(own, reach)
         roots = [handler, *hooks, *spare.values(), *(each[-1] for each in patched)]
         reach = Reach(roots, own) if spare or patched else reach
         for path, why in unpatched.items():
@@ -94,6 +94,7 @@ class Parcel:
         self._imports = imports.Imports(reach, own, libraries)
         rebound = imports.rebound_variables(self._imports.sources)
         doubts += [f"`{path}`, which holds {each.what}" for path, each in unpatched.items()]
+        doubts += logs.out_of_sight(reach, own)
         settings = [*of_libraries(reach), *setup_calls.readable(start_hooks, reach, own), *patched]
         contents = handler, hooks, spare, list(reach.subclasses.values()), changes, settings
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name

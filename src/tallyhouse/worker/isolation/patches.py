@@ -1,15 +1,22 @@
-"""The program's own functions that it has put into Python's library or NumPy, which no rehearsal compares."""
+"""What the program has put into Python's library or NumPy, which no rehearsal compares."""
 
+import builtins
+import keyword
 import sys
+from abc import ABCMeta
 from collections.abc import Iterator, Mapping
 from functools import partial
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
 from tallyhouse.worker.isolation import pickling
+from tallyhouse.worker.isolation.anatomy import registered_with
+from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.pickling import is_imported, module_of
-from tallyhouse.worker.isolation.reach import unwrapped
+from tallyhouse.worker.isolation.reach import Reach, unwrapped
 from tallyhouse.worker.isolation.renewal import Unsendable
+
+Patch = tuple[Any, ...]  # a function and its arguments, of which the last is the program's
 
 _PACKAGES = {*sys.stdlib_module_names, "numpy"}
 
@@ -18,21 +25,44 @@ def is_searched(module: str) -> bool:
     return module.partition(".")[0] in _PACKAGES
 
 
-def find(own: Mapping[str, ModuleType]) -> tuple[list[tuple[Any, ...]], dict[str, Unsendable]]:
-    """Each as a function and its arguments. And why others cannot be sent, by their names."""
-    spaces = {id(vars(each)) for each in (sys.modules["__main__"], *own.values()) if type(each) is ModuleType}
+def find(own: Mapping[str, ModuleType], reach: Reach) -> tuple[list[Patch], dict[str, Unsendable]]:
+    """And why others cannot be sent, by their names."""
     found, unsent = [], {}
+    for path, patch in _patches(own, reach):
+        try:
+            pickling.dump(patch)
+            found.append(patch)
+        except Unsendable as error:
+            unsent[path] = error
+    return found, unsent
+
+
+def _patches(own: Mapping[str, ModuleType], reach: Reach) -> Iterator[tuple[str, Patch]]:
+    homes = {sys.modules["__main__"].__name__, *own}
     for path, holder in _holders():
         for name, value in dict(vars(holder)).items():
-            if _is_the_programs(value, spaces) and not name.endswith(
-                "hook"
-            ):  # as `sys.excepthook` is the worker's
-                try:
-                    pickling.dump(patch := (setattr, holder, name, value))
-                    found.append(patch)
-                except Unsendable as error:
-                    unsent[f"{path}.{name}"] = error
-    return found, unsent
+            is_added = holder is builtins and name in reach.names and _is_no_builtin(name, value)
+            # One such as `sys.excepthook` is for the worker alone.
+            if (is_added or _is_the_programs(value, homes)) and not name.endswith(("hook", "last_type")):
+                yield f"{path}.{name}", (setattr, holder, name, value)
+        for each in registered_with(holder):
+            if module_of(each) in homes and id(each) in reach.objects:
+                yield f"{path}.register", (ABCMeta.register, holder, each)
+    for name in reach.names.intersection(modules := sys.modules.copy()) - homes - {"__mp_main__"}:
+        if modules[name] is None or _is_the_programs(modules[name], homes) or pickling.is_stub(modules[name]):
+            yield f"sys.modules.{name}", (_put_module, name, modules[name])
+
+
+def _put_module(name: str, module: ModuleType) -> None:
+    sys.modules[name] = module
+
+
+def _is_no_builtin(name: str, value: object) -> bool:
+    """A shell's helpers and its last result are left out."""
+    if name == "_":
+        return module_of(value) == "gettext"
+    is_setting = is_data(value) or type(value) is partial
+    return is_setting and not name.startswith("__") and not keyword.iskeyword(name)
 
 
 def _holders() -> Iterator[tuple[str, object]]:
@@ -44,11 +74,13 @@ def _holders() -> Iterator[tuple[str, object]]:
                     yield f"{name}.{key}", each
 
 
-def _is_the_programs(value: Any, spaces: set[int]) -> bool:
+def _is_the_programs(value: Any, homes: set[str]) -> bool:
     value = unwrapped(value)
     kind = type(value)
     if kind is partial or kind is MethodType:
-        return _is_the_programs(value.func if kind is partial else value.__func__, spaces)
+        return _is_the_programs(value.func if kind is partial else value.__func__, homes)
     if kind is FunctionType:
-        return id(value.__globals__) in spaces
+        return value.__globals__.get("__name__") in homes
+    if issubclass(kind, type):
+        return module_of(value) in homes
     return kind.__name__.endswith("Mock") and module_of(kind) == "unittest.mock"

@@ -111,6 +111,13 @@ def is_imported(module: str | None) -> bool:
     return found is not sys.modules["__main__"] and getattr(found, "__spec__", None) is not None
 
 
+def is_stub(value: object) -> bool:
+    """Whether it is a module that the program has made by hand."""
+    if type(value) is not ModuleType or "__file__" in vars(value):
+        return False
+    return not is_imported(value.__name__.partition(".")[0]) and value is not sys.modules["__main__"]
+
+
 def codes_in(code: CodeType) -> Iterator[CodeType]:
     yield code
     for constant in code.co_consts:
@@ -185,6 +192,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return view
         if kind is BuiltinFunctionType and type(value.__self__) is ModuleType and _is_patched(value):
             return getattr, (value.__self__, value.__name__)  # patches are put in last
+        if is_stub(value):
+            return ModuleType, (value.__name__,), vars(value)
         if kind is CodeType:  # whole, with the file's name for tracebacks
             return marshal.loads, (marshal.dumps(value),)
         if kind is CellType:
@@ -201,6 +210,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return made
         if issubclass(kind, threading.local):
             return _reduce_local(value)
+        if (
+            issubclass(kind, BaseException)
+            and kind.__reduce__ is vars(BaseException)["__reduce__"]
+            and _has_own_init(kind)
+        ):
+            return _new_error, (kind, *value.args), vars(value)
         if kind in weakref.ProxyTypes:  # which would pass for a second copy of its object
             return weakref.proxy, (value.__repr__.__self__,)
         if kind is weakref.WeakKeyDictionary:
@@ -216,6 +231,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         if issubclass(kind, type) and isinstance(reduced, tuple) and reduced[2:]:  # it is sent whole
             if value.__flags__ & IMMUTABLE:
+                home = sys.modules.get(module_of(value))
+                if module_of(value) in sys.stdlib_module_names and hasattr(home, value.__name__):
+                    return getattr, (home, value.__name__)  # where a patch has taken its place
                 raise Unsendable(f"a native class {UNPICKLABLE}")
             if kind in (type, abc.ABCMeta) and "__slots__" in vars(value):
                 reduced[1][3]["__slots__"] = value.__slots__  # in the body that the class is made from
@@ -315,6 +333,16 @@ def _fill_object(empty: object, state: list[Any]) -> None:
         vars(empty).update(attributes)
     for name, each in slots.items():
         object.__setattr__(empty, name, each)
+
+
+def _has_own_init(error: Any) -> bool:
+    """Pickle would call it with the message that it has made, and not with what it was given."""
+    native = next(each for each in error.__mro__ if each.__flags__ & IMMUTABLE)
+    return type(error.__init__) is FunctionType and native.__basicsize__ == Exception.__basicsize__
+
+
+def _new_error(kind: Any, *args: object) -> object:
+    return BaseException.__new__(kind, *args)
 
 
 def _is_patched(native: Any) -> bool:
