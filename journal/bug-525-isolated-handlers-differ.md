@@ -30,9 +30,9 @@ A plain isolated handler still sees the starting thread's context, as earlier re
 | The program | Before | Now |
 | --- | --- | --- |
 | has no data | 0.55 | 0.58 |
-| has 500,000 rows that the handler never uses | 0.7 | 0.9 |
+| has 500,000 rows that the handler never uses | 0.7 | 1.1 |
 | has 100 modules with 1,000 dataclasses | 1.3 | 4.0 |
-| uses 500,000 rows | 4.3 | ROWS |
+| uses 500,000 rows | 4.3 | 7.2 |
 
 Each process also holds the script's variables of under 1 MiB that its handler never names. Two views of one array bring that whole array. Neither is measured.
 A module's object that the handler reaches only by a computed name is left behind if it is too large to compare, or differs and is over 1 MiB.

@@ -57,7 +57,8 @@ def of_memory(value: Any, placed: Container[int]) -> _Recipe | None:
         return None
     owner = _owner(value)
     if owner is None or owner is value or id(owner) not in placed or not value.nbytes:
-        return None
+        loses_flag = type(value) is np.ndarray and not (value.flags.writeable or value.flags.forc)
+        return (_read_only, (value.copy(),)) if loses_flag else None
     seen = np.asarray(value)
     if _flat(owner).dtype.hasobject and seen.dtype != owner.dtype:
         return (getitem, (owner, field)) if (field := _field_shown(owner, seen)) else None
@@ -118,8 +119,11 @@ def _new_array(
         made = as_strided(flat[start // flat.itemsize :], shape, strides).view(kind)
     else:
         made = np.ndarray(shape, dtype, flat.view("u1"), start, strides).view(kind)
-    if not writeable:
-        made.flags.writeable = False
+    return made if writeable else _read_only(made)
+
+
+def _read_only(made: Any) -> object:
+    made.flags.writeable = False
     return made
 
 
