@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A drain lost a save and a spend that followed 50 ms of clean-up. | Cancelled handlers got a fixed 20 ms. | A seat is handed back once its code has stopped and its save is confirmed, or as the grace ends. A later note is logged as lost. |
 | A drain of 16 workers lost 400 of 512 last saves of 60 KB. | Saves got 0.4 s, and went 256 KiB to a commit. | A worker's window follows what the cluster confirms, a gateway's is 2 MiB, and saves count as bulk for the leader's pace. Tasks with states are cancelled 30 ms sooner for each. A worker's last write has all that is left. |
-| After a kill, states were up to 6.6 s old. | The same windows. | The same. A worker whose saves still fall behind says so. |
+| After a kill, states were up to 6.6 s old. | The same windows. | The same. A save also leaves the window once a probe shows it at the gateway, and a stalled shard holds none back. A worker whose saves still fall behind says so. |
 | A seat that moved after `Retry` got an older state. | RETRYING overtook the save. | It waits for that save's answer, and so does an error. |
 | A worker that returned from a pause had its saves confirmed and dropped. | The higher attempt won for good. | The last save to reach a gateway wins, unless its worker had lost the seat to a later attempt. One that loses is refused. |
 | A seat that waited for a slot kept step 5 of 57. | Its gateway's copy was made once. | The leader sends later saves there, and all of them to a new session. |
@@ -18,6 +18,8 @@
 To have gateways report dropped saves would have changed the worker protocol. The probe is a note that every release already refuses at once.
 
 **What is left.** Code that is still cleaning up when the grace ends cannot be waited for. Saves that are made faster than the link or the shard can carry are still more than a second old. The worker logs both.
+The tester's case makes 84 MB of saves a second, and four shared cores carry about 100. In one run of five there, a tenth of the states were just over its bound of 1.6 s.
+A stalled shard was the first guess at that, and mending stalls did not end it.
 
 **Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
 

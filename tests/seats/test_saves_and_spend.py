@@ -201,3 +201,20 @@ def test_a_seat_that_waits_for_a_slot_gets_what_was_saved_meanwhile(node, fault)
 
 def test_an_entry_from_before_format_7_keeps_the_later_attempts_state():
     assert not supersedes(SeatNote(1, 0, 0, 1, wire.Note(9, b"a")), Saved(b"b", 1, 2, 1))
+
+
+def test_large_saves_reach_the_gateway_while_the_shard_stalls_and_so_outlive_their_worker():
+    bench = Bench(fanout=1, deadline=600)
+    [worker] = bench.hire("a", notes=True)
+    bench.submit(30)
+    bench.nodes["a"].lag()
+    for step in range(8):
+        for task in worker.tasks:
+            save(bench, worker, [step, bytes(60_000)], task)
+        bench.run(0.5)
+    worker.hang_up()
+    bench.elect()
+    bench.nodes["a"].recover()
+    bench.run(1)
+    rounds = bench.shards[1].machine.open.values()
+    assert min(values.decode(each.asked.saved[0].state)[0] for each in rounds) >= 6

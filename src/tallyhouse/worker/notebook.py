@@ -9,6 +9,7 @@ A note may arrive any number of times, and by any connection:
 Results travel behind saves, so only a **window** of those is on its way: what the cluster has lately been
 confirming in a moment. A save with no answer may still be on a slow link, where a copy would only add to the
 queue. So it is sent again once a **probe** that followed it has been answered, which a gateway does at once.
+That answer frees the window too, so saves go on reaching the gateway while the shard stalls or has no leader.
 """
 
 import itertools
@@ -28,7 +29,7 @@ from tallyhouse.worker.results import NO_WORD, pack_row
 WINDOW_BYTES = 256 << 10, 4 * limits.MIB  # the least and the most
 WINDOW_S = 0.3
 PAGE_BYTES = 128  # that a save counts as, besides its state
-PROBE_S = 0.5  # with no answer to a save, and between probes
+PROBE_S = 0.2  # for which a save has waited for the window, and another for its answer
 KEPT_PROBES = 256
 FRAME_NOTES = 256
 NO_TICKET = bytes(wire.TICKET_BYTES)  # of a probe
@@ -41,6 +42,7 @@ class _Page:
     ticket: bytes
     note: wire.Note
     at: float  # since when its seat has had a save to send, and then when it was sent
+    has_arrived: bool = False  # at the gateway, as a probe has shown
 
     @property
     def size(self) -> int:
@@ -57,6 +59,7 @@ class Notebook:
         self._unsent: dict[bytes, _Page] = {}  # by ticket
         self._sent: dict[int, _Page] = {}  # by serial, the earliest first
         self._confirmed: deque[tuple[float, int]] = deque()  # when, and how many bytes
+        self._probed_at = -inf  # when the last probe left that is no longer awaited
         self._probes: deque[tuple[int, float]] = deque(maxlen=KEPT_PROBES)  # serials, and when they left
 
     def __bool__(self) -> bool:
@@ -87,6 +90,7 @@ class Notebook:
         """For a new connection, or a relay's new link."""
         self._take_back(list(self._sent.values()))
         self._confirmed.clear()
+        self._probed_at = self._probes[-1][1] if self._probes else -inf
         self._accounts.resend()
 
     def confirm(self, answers: list[tuple[int, str]], now: float) -> None:
@@ -102,26 +106,37 @@ class Notebook:
             if rest := range(serial + 1, self._owed.pop(ticket).stop):
                 self._owed[ticket] = rest
         self._sent = {n: page for n, page in self._sent.items() if n > latest.get(page.ticket, 0)}
-        if pages:
-            self._confirmed.append((now, sum(page.size for page in pages)))
-        arrived = itertools.takewhile(lambda page: page.at <= probed_at, self._sent.values())
+        self._probed_at = max(self._probed_at, probed_at)
+        arrived = list(itertools.takewhile(lambda page: page.at <= probed_at, self._sent.values()))
+        if size := sum(page.size for page in pages + arrived if not page.has_arrived):
+            self._confirmed.append((now, size))
+        for page in arrived:
+            page.has_arrived = True
         self._take_back([page for page in arrived if page.at < now - RESEND_S or not self._is_latest(page)])
 
     def take_frames(self, done: int, now: float, is_last: bool = False) -> bytes:
         """The last frames have all that is left, since a gateway keeps a note after its worker has gone."""
         notes = self._accounts.take(now, is_last)
-        room = inf if is_last else self._window(now) - sum(page.size for page in self._sent.values())
+        on_their_way = sum(page.size for page in self._sent.values() if not page.has_arrived)
+        room = inf if is_last else self._window(now) - on_their_way
         while self._unsent and room > 0:
             page = self._unsent.pop(next(iter(self._unsent)))
-            page.at, self._sent[page.note.serial] = now, page
+            page.at, page.has_arrived, self._sent[page.note.serial] = now, False, page
             notes.append((page.ticket, page.note))
             room -= page.size
         self.is_held_back = bool(self._unsent) or self._accounts.has_unsent
-        asked_at = self._probes[-1][1] if self._probes else -inf
-        if self._sent and max(asked_at, next(iter(self._sent.values())).at) < now - PROBE_S:
+        if self._is_probe_due(now):
             self._probes.append((serial := next(self._serials), now))
             notes.append((NO_TICKET, wire.Note(serial)))
         return _frames(notes, done)
+
+    def _is_probe_due(self, now: float) -> bool:
+        if not self._sent:
+            return False
+        sent_at, asked_at = next(iter(self._sent.values())).at, self._probes[-1][1] if self._probes else -inf
+        if self._unsent and asked_at == self._probed_at:
+            return max(sent_at, next(iter(self._unsent.values())).at) < now - PROBE_S
+        return max(sent_at, asked_at) < now - RESEND_S
 
     def _window(self, now: float) -> int:
         while self._confirmed and self._confirmed[0][0] < now - WINDOW_S:
