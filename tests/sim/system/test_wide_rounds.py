@@ -25,4 +25,5 @@ def test_rounds_pass_for_wide(monkeypatch):
     kept, keep = [], news.News._keep_wide
     monkeypatch.setattr(news.News, "_keep_wide", lambda *given: kept.append(keep(*given)))
     simulate(0, workload=SPARE_WORKERS)
+    simulate(0, workload=SPARE_WORKERS._replace(fanout_shares=(0.1,), versions=((None,),)))  # surely spare
     assert kept
