@@ -10,7 +10,7 @@ from tallyhouse.backup import file
 from tallyhouse.errors import Invalid
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import put_back
+from tallyhouse.rounds.replicated.rewind import mark_old_states, put_back
 from tallyhouse.rounds.replicated.spooling.blocks import rounds_in
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted
@@ -80,6 +80,8 @@ def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes], blocks
     machine.clock, machine.names.keep, machine.stood_still = page.clock, page.keep_names, page.stood_still
     for job in (decode(data, type=Job) for data in page.jobs):
         machine.jobs[job.id] = job
+        if page.format < 7:
+            mark_old_states(job)
         if page.inputs_apart:
             put_back(job, inputs, blocks[job.id])
 

@@ -9,8 +9,8 @@ from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.notes import saved_by, supersedes
-from tallyhouse.rounds.replicated.state import Saved
+from tallyhouse.rounds.replicated.notes import saved_by, states_of, supersedes
+from tallyhouse.rounds.replicated.state import Round, Saved
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import FillSeats, RoundSeats, SeatNote, job_of
@@ -145,7 +145,7 @@ class Copies:
                 key, seat = next(iter(seats))
                 del seats[key, seat]
                 round_ = self._machine.open.get(key)
-                if round_ and (saved := (round_.asked.saved or {}).get(seat)):
+                if round_ and (saved := states_of(round_).get(seat)):
                     session.next_update.states.append((key, seat, saved.state))
                     session.count_input(max(len(saved.state), SMALL_INPUT_BYTES))
                     session.updated_at = -math.inf
@@ -153,8 +153,8 @@ class Copies:
                 self._stale[session.number] = seats
 
 
-def attach_states(states: dict[int, Saved], session: Session, order: FillSeats) -> None:
+def attach_states(round_: Round, session: Session, order: FillSeats) -> None:
     """Once its entry is applied, which may have brought a later save."""
-    seats = bitmaps.numbers(bitmaps.unpack(order.add)).tolist()
+    seats, states = bitmaps.numbers(bitmaps.unpack(order.add)).tolist(), states_of(round_)
     order.saved = [(seat, states[seat].state) for seat in seats if seat in states]
     session.count_input(sum(len(state) for _, state in order.saved))

@@ -7,12 +7,15 @@ import math
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.model.job import JobSpec
 from tallyhouse.model.notes import added
+from tallyhouse.model.question import short_hash
 from tallyhouse.rounds.replicated.entry import Entry
-from tallyhouse.rounds.replicated.state import Account, Job, Saved
+from tallyhouse.rounds.replicated.state import Account, Job, Round, Saved
 from tallyhouse.wire.mesh import SeatNote, job_of
 from tallyhouse.wire.worker import ACCOUNT_S, Note
 
@@ -42,6 +45,20 @@ def sweep(job: Job, entry: Entry) -> None:
     too_old = entry.clock - 2 * ACCOUNT_S
     if entry.format > 6 and job.accounts and next(iter(job.accounts.values())).at < too_old:
         job.accounts = {worker: each for worker, each in job.accounts.items() if each.at >= too_old}
+
+
+def workers_of(spec: JobSpec, version: str | None) -> bytes:
+    """Stands for the kind of worker that each seat of such a round goes to."""
+    return short_hash(encode((version, sorted(spec.needs), list((spec.panel or {}).items()))))
+
+
+def states_of(round_: Round) -> dict[int, Saved]:
+    """Those that its next workers get. A restored round may have reopened for another kind of worker."""
+    states = round_.asked.saved or {}
+    if not any(each.made_by for each in states.values()):
+        return states
+    own = b"", workers_of(round_.spec, round_.version)
+    return {seat: each for seat, each in states.items() if each.made_by in own}
 
 
 def saved_by(each: SeatNote) -> Saved:

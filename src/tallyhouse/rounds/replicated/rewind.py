@@ -10,12 +10,14 @@ from collections.abc import Collection
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.notes import workers_of
 from tallyhouse.rounds.replicated.spooling.blocks import block_decoder, rounds_in
 from tallyhouse.rounds.replicated.stamps import Stamps
-from tallyhouse.rounds.replicated.state import Job, Queued, Saved
+from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Queued, Round, Saved
 from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.mesh import round_key
 
@@ -28,9 +30,31 @@ def unsealed(machine: Machine, job: Job, first: int = 0, count: int = 1 << 32) -
         return []
     first = max(first, job.sealed + 1)
     keys = range(round_key(job.id, first), round_key(job.id, job.opened + 1))[:count]
-    opened = [round_.asked if round_ else _SETTLED for round_ in map(machine.open.get, keys)]
+    opened = [_asked_by(round_) if round_ else _SETTLED for round_ in map(machine.open.get, keys)]
     place = max(0, first - job.opened - 1)
     return opened + job.queue[place : place + count - len(opened)]
+
+
+def _asked_by(round_: Round) -> Queued:
+    """One that a cancel has stopped is not asked again. A cancel returns once it has stopped them all."""
+    if round_.stopped_with:
+        return round_.asked.withdrawn
+    return _marked(round_.asked, round_.spec, round_.version)
+
+
+def _marked(asked: Queued, spec: JobSpec, version: str | None) -> Queued:
+    if not asked.saved:
+        return asked
+    workers = workers_of(spec, version)
+    saved = {seat: replace(each, made_by=each.made_by or workers) for seat, each in asked.saved.items()}
+    return replace(asked, saved=saved)
+
+
+def mark_old_states(job: Job) -> None:
+    """Before format 7, a backup does not say whose they are. They go only to workers that it always had."""
+    for place, asked in enumerate(job.queue):
+        known = (each for each in (asked.bound_version, job.last_version) if each != UNDECIDED)
+        job.queue[place] = _marked(asked, job.first_spec, job.first_spec.version or next(known, None))
 
 
 def rewound(machine: Machine, job: Job) -> Job:
@@ -45,7 +69,9 @@ def rewound(machine: Machine, job: Job) -> Job:
 
 def _rewound(asked: Queued) -> Queued:
     """Its seats' attempts are numbered afresh, so any later save supersedes those that it has."""
-    saved = asked.saved and {seat: Saved(each.state) for seat, each in asked.saved.items()}
+    saved = asked.saved and {
+        seat: Saved(each.state, made_by=each.made_by) for seat, each in asked.saved.items()
+    }
     return replace(asked, input=b"", owners=(), saved=saved)
 
 

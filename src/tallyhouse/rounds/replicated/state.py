@@ -41,6 +41,7 @@ class Saved(Struct, array_like=True, gc=False):
     worker: int = 0
     serial: int = 0
     at: float = -math.inf
+    made_by: bytes = b""  # if it was restored: the `workers_of` its round then
 
 
 class Account(Struct, array_like=True, gc=False):

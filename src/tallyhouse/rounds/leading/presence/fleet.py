@@ -142,7 +142,8 @@ class Fleet:
             self._passable_since.pop(job.id, None)
             return False
         live = self.live_by_version(job.spec)
-        live[UNDECIDED], floor, now = self.eligible(job.spec), job.spec.floor_count, self._sessions.judged_at
+        live[UNDECIDED], spec, now = self.eligible(job.spec), job.spec, self._sessions.judged_at
+        floor = (spec.with_seats(min(spec.wave, spec.fanout)) if spec.wave else spec).floor_count
         if live.get(job.awaited_version, 0) >= floor:
             return False
         if any(live.get(version, 0) >= floor for version in job.later_versions):
