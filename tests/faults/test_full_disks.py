@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -104,6 +105,29 @@ def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):
     rig.until(lambda: alarmed(rig, name, "MiB of disk free"))
     rig.advance(20)
     volume.free()
+    rig.settle()
+    rig.audit()
+
+
+def test_the_followers_disks_bound_a_backlog_and_new_rounds(rig):
+    volumes = {name: Volume(rig, name) for name in "abc"}
+    followers = [volume for name, volume in volumes.items() if name != rig.leader()]
+    backlog = rig.client.job("backlog", handler="nobody", aggregate=th.Sum(), fanout=1, deadline=1)
+    backlog.pause()
+    for volume in followers:
+        volume.leave(900 * MIB)
+    time.sleep(2.5)  # for them to measure it
+    with pytest.raises(th.Overloaded, match="MiB of disk free"):
+        for _ in range(100):
+            backlog.submit(bytes(1_000_000))
+    backlog.delete()
+    rig.advance(10)
+
+    for volume in followers:
+        volume.leave(100 * MIB)
+    rig.until(lambda: "disk free" in rig.job.info().blocked)
+    for volume in followers:
+        volume.free()
     rig.settle()
     rig.audit()
 

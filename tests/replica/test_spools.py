@@ -185,7 +185,7 @@ def test_an_input_past_a_limit_is_refused_and_the_others_run(limit, value, messa
 def test_a_spool_leaves_room_on_the_disk_for_its_seals():
     with paused_story() as story, patch("tallyhouse.replica.history.unspooling.RESERVE_BYTES", 1 << 41):
         queue(story, 4)
-        with pytest.raises(Overloaded, match="can queue no more inputs, as its leader has only"):
+        with pytest.raises(Overloaded, match=r"can queue no more inputs, as node [abc] has only"):
             story.ask(story.leader, story.submit("more"))
 
 

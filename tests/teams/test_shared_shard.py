@@ -36,11 +36,13 @@ def test_inputs_in_memory_from_format_7_and_the_same_after_a_snapshot(monkeypatc
 
 def test_inputs_on_disk(monkeypatch):
     monkeypatch.setattr(limits, "SHARD_SPOOLED_INPUTS", 100)
-    jobs, archive = Log(1).machine.jobs, Mock(free_bytes=1 << 40, is_behind=False)
+    jobs, archive = Log(1).machine.jobs, Mock(is_behind=False)
+    room = 1 << 40, "a"
     for _ in range(100):
         jobs[1].spool.append(b"label", 1, 0, Terms((), None))
     jobs.recount()
-    assert "100 inputs" in spool_refusal(jobs, archive, "") and not spool_refusal(jobs, archive, "modest")
+    assert "100 inputs" in spool_refusal(jobs, archive, "", room)
+    assert not spool_refusal(jobs, archive, "modest", room)
 
 
 def test_saved_states(monkeypatch):

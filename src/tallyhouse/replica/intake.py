@@ -26,6 +26,7 @@ from tallyhouse.errors import (
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.replica.history import keys, questions
 from tallyhouse.replica.history.archive import Archive
+from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
@@ -80,11 +81,17 @@ class _Refusals:
 
 class Intake:
     def __init__(
-        self, shard: Shard, archive: Archive, leader: Callable[[], Leader], commit: Commit, turns: Turns
+        self,
+        shard: Shard,
+        archive: Archive,
+        leader: Callable[[], Leader],
+        commit: Commit,
+        turns: Turns,
+        disks: Disks,
     ) -> None:
         """`leader` raises NotLeader on a follower. In `commit`, None only proves that it still leads."""
         self._shard, self._archive, self._leader, self._commit = shard, archive, leader, commit
-        self._lines, self._turns = Lines(self._answer), turns
+        self._lines, self._turns, self._disks = Lines(self._answer), turns, disks
         self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
@@ -227,7 +234,7 @@ class Intake:
         found = await keys.latest(machine, self._archive, job, [*labels, *requests])
         steps: list[Step] = []
         stamping = []
-        no_spool = spool_refusal(machine.jobs, self._archive, job.spec.team)
+        no_spool = spool_refusal(machine.jobs, self._archive, job.spec.team, self._disks.fullest)
         refusals = _Refusals(partial(self._refusal, job), no_spool)
         like = CheckedSubmit(calls[0], checked, searched=searched, may_spool=not refusals.of_spool)
         are_new = len(calls) >= MANY_KEYS and not (found or stale) and self._leader() is leader

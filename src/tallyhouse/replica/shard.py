@@ -11,7 +11,6 @@ from functools import partial
 from time import monotonic, thread_time
 from typing import Any
 
-from tallyhouse import limits
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
 from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
@@ -25,6 +24,7 @@ from tallyhouse.replica.demand import Demand
 from tallyhouse.replica.history import upgrading
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
+from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.exports import Exports
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.replica.history.reads import Reads
@@ -90,6 +90,7 @@ from tallyhouse.wire.calls import (
     TakeTurn,
 )
 from tallyhouse.wire.clock import ClockEstimate
+from tallyhouse.wire.disks import DiskRoom
 from tallyhouse.wire.history import HistoryCall, ReadLineage, Reinstate
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 from tallyhouse.wire.transport.link import Link
@@ -99,7 +100,6 @@ TELL_S = 1.5 * CLOCK_S  # so that followers are told the time at every other loo
 STRAIN_S = 0.4
 SMALL_SEATS = 20_000  # in open rounds. With more, batches are large already and stretching saves little.
 TOLD_DELETIONS = 32  # in one status
-RESERVE_BYTES = 256 * limits.MIB  # of disk, kept for sealing the rounds that are open
 
 log = logging.getLogger(__name__)
 
@@ -107,7 +107,7 @@ log = logging.getLogger(__name__)
 class ShardApp(App):
     service: StoredShard
     calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall
-    notices = Routes.notices | Clock | ClockEstimate
+    notices = Routes.notices | Clock | ClockEstimate | DiskRoom
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
@@ -139,7 +139,8 @@ class ShardApp(App):
         self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
         self._unspooler = Unspooler(shard, self.archive, self._commit)
         self._reinstater = Reinstater(shard, self.archive, peers, self._barrier)
-        self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns)
+        self._disks = Disks(config.name, self.archive)
+        self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns, self._disks)
         self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
         self._routes: Routes = Routes(replica, shard)
         self.leeway_s, self.idle_nodes = self._routes.leeway_s, self._routes.idle_nodes
@@ -190,6 +191,8 @@ class ShardApp(App):
         if isinstance(message, ClockEstimate):
             if not self.service.leader:
                 self._anchor.hear(message, monotonic())
+        elif isinstance(message, DiskRoom):
+            self._disks.hear(link, message)
         elif not isinstance(message, Clock):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
@@ -324,7 +327,7 @@ class ShardApp(App):
     def describe(self, status: ReplicaStatus) -> None:
         machine = self.service.machine
         status.whole = self.archive.whole and not (self.archive.has_strays or self.service.is_astray)
-        status.alarm = status.alarm or self.archive.alarm or self._disk_refusal()
+        status.alarm = status.alarm or self.archive.alarm or self._disks.own_refusal
         status.jobs = sum(not job.ended for job in machine.jobs.values())
         status.load = sum(job.load for job in machine.jobs.values())
         status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
@@ -445,16 +448,8 @@ class ShardApp(App):
             if alarm:
                 log.error("shard %d: %s", self.replica.group, alarm)
 
-    def _disk_refusal(self) -> str:
-        free = self.archive.free_bytes
-        if self.archive.is_backed_up:
-            return f"node {self.replica.config.name} cannot write its history; check its disk"
-        if free >= RESERVE_BYTES:
-            return ""
-        return f"node {self.replica.config.name} has only {free >> 20} MiB of disk free; make room"
-
     def _survey(self) -> None:
-        group, blocked = self.replica.group, self._disk_refusal()
+        group, blocked = self.replica.group, self._disks.own_refusal
         extra_s = self.replica.mesh.stalls.extra_s - 2 * burden_s(len(self.service.machine.open))
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
         is_starved |= self._follows_a_pressed_leader and self._strain.is_saturated
@@ -463,7 +458,9 @@ class ShardApp(App):
         self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
-        self._surroundings.blocked, self._surroundings.is_disk_behind = blocked, self.archive.is_behind
+        self._disks.tell(self._peers())
+        self._surroundings.blocked = self._disks.refusal(self.replica.host.status().members)
+        self._surroundings.is_disk_behind = self.archive.is_behind
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())

@@ -36,15 +36,16 @@ LOST = Queued(b"", None, b"", is_withdrawn=True)
 log = logging.getLogger(__name__)
 
 
-def spool_refusal(jobs: Jobs, archive: Archive, team: str) -> str:
-    """Why the team may spool no more, or "". Its rounds need room on the disk to seal."""
+def spool_refusal(jobs: Jobs, archive: Archive, team: str, fullest: tuple[int, str]) -> str:
+    """Why the team may spool no more, or "". Its rounds need room on every replica's disk to seal."""
+    free_bytes, node = fullest
     spools = [jobs[job_id].spool for job_id in jobs.spools.jobs]
     count = sum(map(len, spools))
     own = sum(len(jobs[job_id].spool) for job_id in jobs.spools.jobs if jobs[job_id].spec.team == team)
     if count >= limits.SHARD_SPOOLED_INPUTS and not has_little(own, count, limits.SHARD_SPOOLED_INPUTS):
         return f"its shard has {count:,} inputs queued on disk"
-    if archive.free_bytes < RESERVE_BYTES + sum(spool.size_bytes for spool in spools):
-        return f"its leader has only {archive.free_bytes >> 20:,} MiB of disk free"
+    if free_bytes < RESERVE_BYTES + sum(spool.size_bytes for spool in spools):
+        return f"node {node} has only {free_bytes >> 20:,} MiB of disk free"
     return "its leader's disk is behind" if archive.is_behind else ""
 
 
