@@ -34,6 +34,7 @@ from tallyhouse.replica.history.unshelving import Unshelver
 from tallyhouse.replica.history.unspooling import Unspooler
 from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.listing import page_of
+from tallyhouse.replica.round_errors import RoundErrors
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.sounding import Sounding
@@ -120,6 +121,7 @@ class ShardApp(App):
             config.name,
             self._silent_s,
             wall_time=time.time,
+            on_error=RoundErrors().note,
         )
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
