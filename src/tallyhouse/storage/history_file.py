@@ -66,7 +66,9 @@ _FIND = """SELECT
     FROM (VALUES {})"""
 _DELETE = "DELETE FROM records WHERE seq IN (VALUES {})"
 _PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
-_SMALL = "SELECT seq, key, due, checked FROM records WHERE seq IN (%s) AND length(checked) < 4096"
+_KEYS_AT = "SELECT seq, CAST(key AS BLOB) FROM records WHERE seq IN (VALUES {}) AND seq"
+_SMALL = """SELECT seq, key, due, checked FROM records
+    WHERE seq IN (VALUES {}) AND seq AND length(checked) < 4096"""
 _SMALL_DUE = """SELECT seq, key, due, checked FROM records WHERE length(checked) < 4096
     AND seq IN (SELECT seq FROM records INDEXED BY by_due WHERE due <= ? LIMIT ?)"""
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
@@ -216,7 +218,7 @@ class HistoryFile:
 
     def load_small(self, seqs: list[int]) -> dict[int, Row]:
         """Those of these rows that are small enough to be read together. The rest need `load`."""
-        found = self._run(_SMALL % ", ".join("?" * len(seqs)), *seqs) if len(seqs) > 1 else []
+        found = self._db.run_on_rows(_SMALL, 1, [*seqs]) if len(seqs) > 1 else []
         rows = {seq: row for seq, *rest in found if (row := _row_of(seq, *rest)).body}
         packs = self.packs.holding_all([seq for seq in seqs if seq not in rows]) if len(seqs) > 1 else {}
         return rows | {seq: pack.row(seq) for seq, pack in packs.items() if pack.bodies}
@@ -236,10 +238,7 @@ class HistoryFile:
 
     def keys_at(self, seqs: list[int]) -> dict[int, bytes]:
         """The key of each of these numbers that has a row. No checksum vouches for them."""
-        found: dict[int, bytes] = {}
-        for some in batches(seqs):
-            query = f"SELECT seq, CAST(key AS BLOB) FROM records WHERE seq IN ({', '.join('?' * len(some))})"
-            found.update(self._run(query, *some))
+        found: dict[int, bytes] = dict(self._db.run_on_rows(_KEYS_AT, 1, [*seqs]))
         packs = self.packs.holding_all([seq for seq in seqs if seq not in found])
         return found | {seq: pack.keys[seq - pack.first] for seq, pack in packs.items()}
 
@@ -264,10 +263,10 @@ class HistoryFile:
         """The number of each of these keys that is there."""
         found: dict[bytes, int] = {}
         for some in batches(keys):
-            ((listed, again),) = self._db.run_on_rows(_FIND, 1, list(map(bytearray, some)))
+            listed, again = zip(*self._db.run_on_rows(_FIND, 1, list(map(bytearray, some))), strict=True)
             if listed != again:
                 raise Damaged("the key indexes differ")
-            seqs = msgspec.json.decode(f"[{listed}]")
+            seqs = msgspec.json.decode(f"[{','.join(listed)}]")
             found.update(compress(zip(some, seqs, strict=False), seqs))
         return found
 
