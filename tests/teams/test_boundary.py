@@ -78,6 +78,7 @@ ADMINS_CALLS = [
     api.Recover(),
     backup.ReadIndex(shard=1),
     backup.ExportIds(shard=1),
+    backup.ExportPiece(shard=1, name=b"", offset=0),
     backup.ExportJobs(shard=1, after=0),
     backup.ExportHistory(shard=1, after=0),
     backup.ExportInputs(shard=1, after=0, until=0),

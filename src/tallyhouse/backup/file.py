@@ -5,7 +5,9 @@ is seeded with the format.
 """
 
 import os
+import stat
 import struct
+import sys
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -15,13 +17,13 @@ from msgspec import Struct
 from msgspec.msgpack import Decoder, encode
 from xxhash import xxh3_64_intdigest
 
-from tallyhouse import limits
 from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
 
-VERSION = 3  # 1 has no InputPage. 1 and 2 have no JobIds, and their first checksum is seeded with 0.
+# 1 has no InputPage. 1 and 2 have no JobIds, and their first checksum is seeded with 0.
+VERSION = 4  # from which a part may be over 80 MiB
 MAGIC = b"tallyhouse backup "
 _FRAME = struct.Struct("<IQ")  # the part's length and checksum
 
@@ -98,9 +100,11 @@ def _version_in(path: Path, line: bytes) -> int:
 
 
 def _read(path: Path, file: BinaryIO, last: int) -> Iterator[Part]:
+    status = os.fstat(file.fileno())
+    file_bytes = status.st_size if stat.S_ISREG(status.st_mode) else sys.maxsize  # a size may be damaged
     while len(frame := file.read(_FRAME.size)) == _FRAME.size:
         size, checksum = _FRAME.unpack(frame)
-        body = file.read(min(size, limits.LINK_FRAME_BYTES))
+        body = file.read(min(size, file_bytes))
         if len(body) != size or xxh3_64_intdigest(body, last) != checksum:
             break
         part, last = _decoder.decode(body), checksum

@@ -11,7 +11,7 @@ from msgspec.msgpack import decode
 from msgspec.structs import replace
 
 from tallyhouse.backup.file import Head, Part
-from tallyhouse.errors import Overloaded
+from tallyhouse.errors import NotFound, Overloaded
 from tallyhouse.model.view import View
 from tallyhouse.wire.api import ClusterInfo, DescribeCluster, ReadView
 from tallyhouse.wire.backup import (
@@ -19,10 +19,12 @@ from tallyhouse.wire.backup import (
     ExportIds,
     ExportInputs,
     ExportJobs,
+    ExportPiece,
     HistoryPage,
     InputPage,
     JobIds,
     JobPage,
+    LargePage,
     Place,
     ReadIndex,
     ShardRead,
@@ -32,6 +34,7 @@ from tallyhouse.wire.calls import Call
 Ask = Callable[[Call, Any], Any]
 
 LOSING_S = 300.0  # for which a backup may fail to gain on a shard's replacements
+PAGE_TRIES = 5
 
 
 def parts(ask: Ask) -> Iterator[Part]:
@@ -130,8 +133,24 @@ def _jobs(ask: Ask, shard: int) -> Generator[Part, None, JobPage]:
     """Returns the last page."""
     after, index = 0, ask(ReadIndex(shard=shard), int)
     while True:
-        page: JobPage = ask(ExportJobs(shard=shard, after=after, index=index), JobPage)
+        page = _job_page(ask, ExportJobs(shard=shard, after=after, index=index))
         yield page
         after, index = page.last, page.index
         if page.done:
             return page
+
+
+def _job_page(ask: Ask, call: ExportJobs, tries: int = PAGE_TRIES) -> JobPage:
+    """A large one is read from one replica, so it is begun again if that is lost."""
+    page: JobPage | LargePage = ask(call, JobPage | LargePage)
+    if isinstance(page, JobPage):
+        return page
+    data = bytearray()
+    try:
+        while len(data) < page.size_bytes:
+            data += ask(ExportPiece(shard=call.shard, name=page.name, offset=len(data)), bytes)
+    except NotFound:
+        if tries == 1:
+            raise
+        return _job_page(ask, call, tries - 1)
+    return decode(data, type=JobPage)

@@ -50,15 +50,7 @@ from tallyhouse.rounds.replicated.specs import changed_spec
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.record import owner_of
-from tallyhouse.wire.backup import (
-    BackupCall,
-    ExportHistory,
-    ExportIds,
-    ExportInputs,
-    ExportJobs,
-    Place,
-    ReadIndex,
-)
+from tallyhouse.wire.backup import BackupCall, Export, Place, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
@@ -315,7 +307,7 @@ class ShardApp(App):
             case ReadIndex():
                 await self._barrier()
                 return Place(self.service.machine.epoch, self.replica.host.status().applied)
-            case ExportInputs() | ExportJobs() | ExportHistory() | ExportIds():
+            case _ if isinstance(call, Export):
                 return await self._exports.answer(call)
             case Reinstate():
                 return await self._reinstater.take(call)

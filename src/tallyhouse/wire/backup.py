@@ -22,9 +22,21 @@ class Place(Struct, array_like=True):
 
 
 class ExportJobs(ShardRead, kw_only=True):
-    """JobPage: the first jobs with ids above `after`."""
+    """JobPage, or a LargePage for it: the first jobs with ids above `after`."""
 
     after: int
+
+
+class LargePage(Struct, tag=True, kw_only=True):
+    name: bytes
+    size_bytes: int
+
+
+class ExportPiece(ShardRead, kw_only=True):
+    """bytes: the next of a large page. Only the replica that made it has it."""
+
+    name: bytes
+    offset: int
 
 
 class ExportInputs(ShardRead, kw_only=True):
@@ -83,4 +95,5 @@ class HistoryPage(Struct, tag=True, kw_only=True):
     head: int = 0  # the newest record that the replica knew of
 
 
-BackupCall = ReadIndex | ExportInputs | ExportJobs | ExportHistory | ExportIds
+Export = ExportInputs | ExportJobs | ExportPiece | ExportHistory | ExportIds
+BackupCall = ReadIndex | Export

@@ -8,20 +8,24 @@ from msgspec.msgpack import encode
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, Unavailable
 from tallyhouse.replica.history.archive import Archive
+from tallyhouse.replica.history.large_pages import PIECE_BYTES, LargePages
 from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.records import input_key, is_input, job_of, may_replace
 from tallyhouse.rounds.replicated.rewind import rewound, unsealed
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_file import LAST_SEQ
 from tallyhouse.wire.backup import (
+    Export,
     ExportHistory,
     ExportIds,
     ExportInputs,
     ExportJobs,
+    ExportPiece,
     HistoryPage,
     InputPage,
     JobIds,
     JobPage,
+    LargePage,
 )
 from tallyhouse.wire.history import Copy, Record
 from tallyhouse.wire.mesh import round_key
@@ -36,10 +40,11 @@ BEHIND_S = 0.1  # long enough for the leader's next beat
 class Exports:
     def __init__(self, shard: Shard, archive: Archive, applied: Callable[[], int]) -> None:
         self._shard, self._archive, self._applied = shard, archive, applied
+        self._large_pages = LargePages()
 
-    async def answer(
-        self, call: ExportInputs | ExportJobs | ExportHistory | ExportIds
-    ) -> InputPage | JobPage | HistoryPage | JobIds:
+    async def answer(self, call: Export) -> InputPage | JobPage | LargePage | bytes | HistoryPage | JobIds:
+        if isinstance(call, ExportPiece):
+            return self._large_pages.piece(call.name, call.offset)
         if self._applied() < call.index:
             await asyncio.sleep(BEHIND_S)
         if self._shard.machine.epoch != call.epoch:
@@ -50,7 +55,10 @@ class Exports:
             return await self._history(call)
         if isinstance(call, ExportIds):
             return JobIds(shard=call.shard, ids=self._ids_above(0))
-        return self._jobs(call) if isinstance(call, ExportJobs) else await self._inputs(call)
+        if isinstance(call, ExportInputs):
+            return await self._inputs(call)
+        page = self._jobs(call)
+        return page if sum(map(len, page.jobs)) <= PIECE_BYTES else self._large_pages.keep(encode(page))
 
     async def _inputs(self, call: ExportInputs) -> InputPage:
         page, rounds = self._inputs_in_memory(call), self._shard.machine.open
