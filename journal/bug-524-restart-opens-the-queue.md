@@ -12,11 +12,17 @@
   That also covers a queue that is filled before any worker exists, a fleet that shrinks to one worker, a panel that lacks one tag, and a new leader.
 - Just after a backlog loses its floor of workers, at most 32 of its rounds are open. That lasts for the patience and 3 s.
 
+**What failed.** An independent model tester broke the first fix in three ways.
+
+- A lone early worker spent the whole budget on one seat of each round, and the budget then held their other seats. Now a round that has begun finishes, and one begins short of workers only while the budget could cover that.
+- A periodic job whose schedule took all of its rate never dealt its late seats. Its rate no longer holds them, so they may pass it for a moment.
+- The leader remembered that a job had had workers, so a pause or an election lifted the bound. That is now read from the log.
+
 **What was weighed.** Promise 3 says that an input does not wait for workers that do not exist, while a restart looks just like that for a moment. So inputs go on starting, and the bound has an end.
 Putting unstarted rounds back in the queue when workers come would keep both to the letter, but an opening is logged and cannot be undone.
 
 **What is left.** If the workers stay away for longer, the whole queue starts, as promise 3 asks. Those that the next workers cannot reach by the deadline then seal short. The budget and the rate still hold.
 
-**Tests.** `tests/seats/test_late_seats.py`, and the last two in `tests/seats/test_absent_fleets.py`.
+**Tests.** `tests/seats/test_late_seats.py`, and the last three in `tests/seats/test_absent_fleets.py`.
 
 **Cost.** When workers go for good, inputs past the first 32 start up to the patience and 3 s later. A round that had no workers, and meets a spent budget, seals short at its deadline unless the budget is raised.

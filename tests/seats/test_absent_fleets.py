@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import Bench, counts
 
 INPUTS = 40  # which take the fleet two deadlines
@@ -79,6 +80,27 @@ def test_a_restart_of_the_workers_spoils_no_backlog(stop, fields):
     bench.run(0.5)
     stop(bench, workers)
     bench.hire("abc", work_s=0.3, slots=2, **kind)
+    bench.run(12)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 200
+
+
+@pytest.mark.parametrize("meanwhile", ["a pause", "an election"])
+def test_nor_does_one_that_its_leader_did_not_see(meanwhile):
+    def turn(serial, state):
+        if meanwhile == "a pause":
+            bench.shards[1].leader.command(ChangeJob(job=1, client=b"c", serial=serial, state=state), id)
+
+    bench = Bench(fanout=1, deadline=8)
+    workers = bench.hire("abc", work_s=0.3, slots=2)
+    bench.submit(200)
+    bench.run(0.5)
+    turn(1, "paused")
+    drain(bench, workers)
+    turn(2, "running")
+    if meanwhile == "an election":
+        bench.elect()
+    bench.run(4)
+    bench.hire("abc", work_s=0.3, slots=2)
     bench.run(12)
     assert [seal.status for seal in bench.seals] == ["complete"] * 200
 

@@ -59,15 +59,29 @@ def test_held_rounds_leave_their_slots_to_other_jobs_and_run_once_the_budget_is_
     assert [seal.status for seal in bench.seals] == ["complete"] * 52
 
 
-def test_the_seats_that_too_few_workers_left_vacant_stop_at_the_budget():
-    bench = Bench(fanout=4, deadline=60, budget={"usd": 50})
-    bench.hire("a", work_s=0.01, slots=2)
-    bench.submit(40)
-    bench.run(2)
-    bench.shards[1].machine.jobs[1].spent = {"usd": 40}
-    late = bench.hire("abc", work_s=0.3, slots=2)
-    run_paying(bench, 5)
-    assert sum(len(worker.tasks) for worker in late) <= 10 + 3 * SLOTS
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_lone_worker_begins_only_the_rounds_that_the_budget_can_finish(is_first):
+    bench = Bench(fanout=4, deadline=60, budget={"usd": 80})
+    if not is_first:
+        bench.submit(100)
+    [lone] = bench.hire("a", work_s=0.05, slots=2)
+    if is_first:
+        bench.submit(100)
+    bench.shards[1].machine.jobs[1].spent = {"usd": len(lone.tasks)}
+    run_paying(bench, 3)
+    bench.hire("abc", work_s=0.3, slots=2)
+    bench.shards[1].machine.jobs[1].spent = {"usd": sum(len(worker.tasks) for worker in bench.workers)}
+    run_paying(bench, 6)
+    tasks = sum(len(worker.tasks) for worker in bench.workers)
+    assert 80 <= tasks == sum(seal.fresh for seal in bench.seals if seal.status == "complete") <= 80 + 2 * 8
+
+
+def test_a_periodic_job_at_its_rate_runs_the_rounds_that_opened_with_no_worker():
+    bench = Bench(input=0, fanout=2, every=0.5, rate=4, deadline=15)
+    bench.run(3)
+    bench.hire("ab", work_s=0)
+    bench.run(1)
+    assert len(bench.seals) > 6 and {seal.status for seal in bench.seals} == {"complete"}
 
 
 def test_rounds_that_opened_with_no_worker_get_theirs_at_the_rate():

@@ -46,16 +46,15 @@ from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal,
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
 from tallyhouse.rounds.leading.starting.occupancy import Occupancy
 from tallyhouse.rounds.leading.starting.overload import Overload
+from tallyhouse.rounds.leading.starting.restarts import Restarts
 from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
-    RESTART_ROUNDS,
     has_room,
     has_slots_to_spare,
     has_spare_time,
     has_waited_enough,
-    may_be_restarting,
     needed_of,
     seats_lacking,
 )
@@ -97,7 +96,7 @@ class Admission:
         self._started = 0.0  # the virtual time of the last round that any line started
         self._opened = self._clock = 0.0
         self._opened_by_job: Counter[int] = Counter()
-        self._announcer = Announcer()
+        self._announcer, self._restarts = Announcer(), Restarts(self._jobs, fleet)
         self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
 
     @property
@@ -365,6 +364,8 @@ class Admission:
     def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
         specs = _specs(job.spec)
+        parts = [pair for need in choices for pair in _parts(need)]
+        most_open = {part: self._restarts.most_open(job, tag, part, clock) for tag, part in parts}
         if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
             return None
         if self._overload.holds_back(job.spec):
@@ -377,7 +378,7 @@ class Admission:
                 demand = self._demand.setdefault(part.untimed, Demand())
                 wants.append((demand, min(specs[tag].fanout, supply.able)))
                 ahead, crowd = self._standing(job, part, line, needed_of(specs[tag], supply))
-                if open_count >= self._most_open(job, tag, part):
+                if open_count >= most_open[part]:
                     may_open = False
                 elif ahead:
                     may_open &= has_slots_to_spare(specs[tag], supply, demand, crowd, ahead)
@@ -396,14 +397,6 @@ class Admission:
                 return Open(job.id, clock, live, need.version)
         return None
 
-    def _most_open(self, job: Job, tag: str, need: Need) -> float:
-        """Rounds, as far as a lack of that tag's workers bounds them."""
-        spec, line = _specs(job.spec)[tag], self._lines.get(job.spec.need.untimed)
-        if self._fleet.is_away(spec, need):
-            return 1
-        is_restart = line and may_be_restarting(spec, self._fleet.total(need), line.flows[tag], self._clock)
-        return RESTART_ROUNDS if is_restart else math.inf
-
     def _open_more(self, job: Job, need: Need, line: Line) -> int:
         """How many small rounds a head opens with the one that it just has: its part of those that fit."""
         spec, opened = job.spec, self._opened_by_job[job.id] + 1
@@ -413,7 +406,10 @@ class Admission:
         is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_contested)
         if demand is None or not is_plain:
             return 0
-        if self._fleet.throttles.paces(job) or self._most_open(job, "", need) < math.inf:
+        if (
+            self._fleet.throttles.paces(job)
+            or self._restarts.most_open(job, "", need, self._clock) < math.inf
+        ):
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         most = int(

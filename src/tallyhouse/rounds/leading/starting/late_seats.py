@@ -2,6 +2,7 @@
 
 Such rounds take no slots, so any number may be open by the time that workers come. Their seats are then let
 go as rounds would have started: the oldest first, at the job's rate, as slots come free, and within budget.
+A round that has begun must finish, so one begins with too few workers only if the budget has room.
 """
 
 import heapq
@@ -14,6 +15,8 @@ from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of
+
+_ALL = -1  # seats, of later waves too
 
 
 @dataclass(slots=True)
@@ -31,11 +34,15 @@ class LateSeats:
         self._lines: dict[tuple[int, Need], _Line] = {}
         self._unseen: set[int] = set()  # rounds with seats let go since their last look
 
-    def start(self, open_round: OpenRound, seats: Bitmap, clock: float, rounds: int = 1) -> None:
-        """These seats of a new round, and of so many like it, have workers and are dealt at once."""
-        open_round.admitted = _admitted(open_round, seats)
+    def start(self, open_round: OpenRound, seats: Bitmap, clock: float, rounds: int = 1) -> Bitmap:
+        """These seats of a new round, and of so many like it, have workers. Returns those to deal at once."""
         job = self._jobs[job_of(open_round.round.key)]
+        if _could_not_finish(job, open_round, seats):
+            open_round.admitted = 0
+            return seats & ~self.hold(open_round, seats)
+        open_round.admitted = _admitted(open_round, seats)
         self._fleet.throttles.rates.dealt(job, seats.bit_count() * rounds, clock)
+        return seats
 
     def hold(self, open_round: OpenRound, seats: Bitmap) -> Bitmap:
         """Of these seats that workers could take, those that must wait. Their round gets a look in turn."""
@@ -69,10 +76,11 @@ class LateSeats:
         room = max(1, supply.room[-1]) - sum(seats.bit_count() for seats in line.let_go.values())
         while line.order:
             if open_round := self._rounds.awake.get(key := line.order[0]):
-                if room <= 0 or job.over_budget or rates.holds_seats(job, clock):
+                seats, begun = line.held[key], open_round.admitted or 0
+                may_begin = room > 0 and not (job.over_budget or _could_not_finish(job, open_round, seats))
+                if not (begun or may_begin) or rates.holds_seats(job, clock):
                     return
-                seats = line.held[key]
-                open_round.admitted = (open_round.admitted or 0) | seats
+                open_round.admitted = _admitted(open_round, begun | seats)
                 line.let_go[key] = line.let_go.get(key, 0) | seats
                 room -= seats.bit_count()
                 rates.dealt_late(job, seats.bit_count(), clock)
@@ -87,9 +95,17 @@ class LateSeats:
         return seats if key in self._unseen else seats & self._rounds.awake[key].seats.queued
 
 
+def _could_not_finish(job: Job, open_round: OpenRound, seats: Bitmap) -> bool:
+    """Whether these are too few, and the budget would not cover the rest of the rounds that began so."""
+    if not (seats and job.spec.budget) or _admitted(open_round, seats) == _ALL:
+        return False
+    share = seats.bit_count() / open_round.round.spec.fanout
+    return any(job.spent.get(name, 0) >= most * share for name, most in job.spec.budget.items())
+
+
 def _admitted(open_round: OpenRound, with_workers: Bitmap) -> Bitmap:
     """All of a round's seats, if those with workers reach its floor."""
     parts: list[Seating] = [*open_round.parts] or [open_round]
     if all((with_workers & part.seats.seats).bit_count() >= part.round.spec.floor_count for part in parts):
-        return -1  # later waves too
+        return _ALL
     return with_workers

@@ -54,7 +54,9 @@ class Rates:
         return bool(job.spec.rate) and self._meter(self._openings, job, clock).holds(clock)
 
     def holds_seats(self, job: Job, clock: float) -> bool:
-        return bool(job.spec.rate) and self._meter(self._seats, job, clock).holds(clock)
+        """A periodic job's schedule may take all of its rate, and would leave none for these."""
+        is_paced = bool(job.spec.rate) and job.spec.every is None
+        return is_paced and self._meter(self._seats, job, clock).holds(clock)
 
     def opened(self, job: Job, tasks: int, clock: float) -> None:
         if job.spec.rate:

@@ -3,21 +3,19 @@
 import bisect
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.starting import rivals
 from tallyhouse.rounds.leading.starting.rivals import Crowd, Rival
 from tallyhouse.rounds.replicated.state import Job
-from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import HELD_S, ROOM_DEPTHS, Supply
 
 QUEUE_S = 0.1  # of the fleet's turnover, that may wait at gateways
 SPARE_TIME_SHARE = 1 / 3  # of the deadline; a job whose rounds take less can wait for one more task
 TURNOVER_S = 0.25  # over which turnover is measured
 HELD_NEWS_S = 0.2  # by which `Supply.held` may be behind
-RESTART_ROUNDS = 32  # that a job may have open just after it has lost its floor of workers
 
 
 @dataclass(slots=True)
@@ -30,25 +28,12 @@ class Flow:
     head_since: float = math.inf  # when the head began to wait for these slots
     sample: tuple[float, float] = (-math.inf, 0.0)  # a time, and `taken` then
     turnover: float = 0.0  # slots a second
-    levels: list[tuple[int, float]] = field(default_factory=list)  # ever fewer workers, and when last seen
-
-    def last_had(self, workers: int) -> float:
-        return next((at for able, at in reversed(self.levels) if able >= workers), -math.inf)
 
     def measure(self, supply: Supply, clock: float) -> None:
-        while self.levels and self.levels[-1][0] <= supply.able:
-            self.levels.pop()
-        self.levels.append((supply.able, clock))
         self.taken, self.given = self.taken + max(0.0, supply.given - self.given), supply.given
         then, taken_then = self.sample
         if clock - then >= TURNOVER_S:
             self.turnover, self.sample = (self.taken - taken_then) / (clock - then), (clock, self.taken)
-
-
-def may_be_restarting(spec: JobSpec, supply: Supply, flow: Flow, clock: float) -> bool:
-    """Whether its floor of workers went so lately that others may be about to take their places."""
-    floor = spec.floor_count
-    return supply.able < floor and clock < flow.last_had(floor) + LONGEST_GRACE_S + spec.patience_s
 
 
 def needed_of(spec: JobSpec, supply: Supply) -> int:
