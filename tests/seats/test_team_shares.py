@@ -9,6 +9,8 @@ from tallyhouse.config.tokens import issue
 from tests.seats import bench as benches
 from tests.seats.bench import Bench
 
+pytestmark = pytest.mark.timeout(1200)  # under the sanitizers, dozens of lines take minutes
+
 HANDLERS = [f"h{number}" for number in range(48)]
 
 
