@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A drain lost a save and a spend that followed 50 ms of clean-up. | Cancelled handlers got a fixed 20 ms. | A seat is handed back once its code has stopped and its save is confirmed, or as the grace ends. A later note is logged as lost. |
-| A drain of 16 workers lost 400 of 512 last saves of 60 KB. | Saves got 0.4 s, and went 256 KiB to a commit. | A worker's window follows what the cluster confirms, a gateway's is 2 MiB, and saves count as bulk for the leader's pace. Tasks with states are cancelled 30 ms sooner for each. A worker's last write has all that is left. |
+| A drain of 16 workers lost 400 of 512 last saves of 60 KB. | Saves got 0.4 s, and went 256 KiB to a commit. | A worker's window follows what the cluster confirms, a gateway's is 2 MiB, and saves count as bulk for the leader's pace. A draining worker with no task left sends all its saves at once. Its gateway names those seats in its reports, and the leader deals none until its save is logged. |
 | After a kill, states were up to 6.6 s old. | The same windows. | The same. A save also leaves the window once a probe shows it at the gateway, and a stalled shard holds none back. A worker whose saves still fall behind says so. |
 | A seat that moved after `Retry` got an older state. | RETRYING overtook the save. | It waits for that save's answer, and so does an error. |
 | A worker that returned from a pause had its saves confirmed and dropped. | The higher attempt won for good. | The last save to reach a gateway wins, unless its worker had lost the seat to a later attempt. One that loses is refused. |
@@ -13,6 +13,7 @@
 | Resent saves clogged a slow link. | A timer resent what was still on its way, and the window left out replaced saves. | A save is resent only after a probe behind it is answered. |
 
 **Guessed wrongly.** At first a drain waited for every thread. A stuck one then left a busy host too little of the grace to exit in, so only one that polls `task.cancelled` is waited for.
+The first fix also cancelled tasks that had states sooner, to leave time for sending them. An independent model tester of the drivers showed 128 tasks of 128 cut short that would have finished in the grace, so that was taken out.
 
 **Not chosen.** To let the last arrival at the leader win would let a dead worker's save, held up in a lagging gateway, undo its successor's. So a note has its time at the gateway.
 To have gateways report dropped saves would have changed the worker protocol. The probe is a note that every release already refuses at once.
@@ -23,6 +24,6 @@ A stalled shard was the first guess at that, and mending stalls did not end it.
 
 **Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
 
-**Cost.** Shard format 7 and link protocol 7. Older entries apply by the old rule. A worker with 32 tasks that have states cancels them a second sooner, and never before half of the grace.
+**Cost.** Shard format 7 and link protocol 7. Older entries apply by the old rule.
 Code that is slow to clean up holds its seat meanwhile. An error or retry that follows a save waits for one commit. A gateway may hold 128 MiB of notes for a shard, where it held 32,
 and a flood of saves now takes more of the shard's disk and CPU. The effect on other work is not measured.

@@ -218,3 +218,25 @@ def test_large_saves_reach_the_gateway_while_the_shard_stalls_and_so_outlive_the
     bench.run(1)
     rounds = bench.shards[1].machine.open.values()
     assert min(values.decode(each.asked.saved[0].state)[0] for each in rounds) >= 6
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_drained_seat_is_not_dealt_while_its_last_save_waits_at_the_gateway(has_election):
+    bench = Bench(fanout=1, deadline=600)
+    [first] = bench.hire("a", notes=True, slots=200)
+    bench.submit(200)
+    bench.run(0.5)
+    [second] = bench.hire("b", notes=True, slots=200)
+    first.core.drain(bench.now)
+    bench.run(0.3)
+    for task in reversed(first.tasks):
+        save(bench, first, bytes(60_000), task)
+    first.send(first.core.flush(bench.now, is_last=True))
+    for task in first.tasks:
+        first.core.release(task, Code.CANCELLED, bench.now)
+    bench.run(0.01)
+    first.hang_up()
+    if has_election:
+        bench.elect()
+    bench.run(4)
+    assert [task.saved is not None for task in second.tasks] == [True] * 200

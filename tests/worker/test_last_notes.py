@@ -59,23 +59,27 @@ def test_a_seat_is_handed_back_only_once_its_code_has_cleaned_up_and_saved(gatew
         assert notes_before(gateway, wire.RELEASED) == ("last", 5)
 
 
-def test_many_tasks_with_states_are_stopped_in_time_to_send_them(gateway):
-    began, stopped = queue.Queue(), queue.Queue()
+def test_tasks_with_states_have_their_whole_grace_and_then_send_them_all_at_once(gateway):
+    began, stopped = queue.Queue(), []
 
     async def handler(task):
         try:
             began.put(task)
             await asyncio.sleep(99)
         finally:
-            stopped.put(task.round)
+            stopped.append(time.monotonic())
+            task.save(bytes(20_000))
 
-    with serving(worker := worker_of(gateway, handler, slots=100, grace=6)):
+    with serving(worker := worker_of(gateway, handler, slots=50, grace=4)):
         gateway.accept(WELCOME)
-        gateway.send(tasks(1, **LONG) + tasks(*range(2, 100), extra=wire.Extra(saved=b"\1"), **LONG))
-        plain, *_ = [began.get(timeout=10) for _ in range(99)]
+        gateway.send(tasks(*range(1, 51), extra=wire.Extra(saved=b"\1"), **LONG))
+        for _ in range(50):
+            began.get(timeout=10)
+        told_at, saved = time.monotonic(), set()
         worker.drain()
-        assert sorted(stopped.get(timeout=10) for _ in range(98)) == list(range(2, 100))
-        assert not plain.cancelled
+        while (row := gateway.row())[1] == wire.NOTE:
+            saved.add(row[0])
+    assert min(stopped) > told_at + 2.9 and saved >= set(range(1, 51))
 
 
 @pytest.mark.slow

@@ -8,7 +8,7 @@ A lone note goes at once. A stream of them goes in batches, or it would keep an 
 import math
 from collections import defaultdict, deque
 from contextlib import suppress
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.msgpack import Decoder, encode
 from msgspec.structs import replace
@@ -49,6 +49,7 @@ class NoteQueue:
         self._waiting_bytes: dict[int, int] = defaultdict(int)  # by job
         self._sent_bytes = 0
         self._gather_until = -math.inf
+        self._has_told_of_some = self._has_news = False  # see `last_saves`
 
     def add(self, rows: Column, blobs: list[bytes], attempt: int, tag: int, now: float) -> None:
         """RESULT rows of kind NOTE."""
@@ -102,11 +103,26 @@ class NoteQueue:
         self._review()
         return taken
 
+    def last_saves(self) -> dict[int, list[int]]:
+        """For each report: by round, the seats with unlogged saves from workers that are leaving or gone."""
+        if not (self._sent or self._waiting or self._has_told_of_some):
+            return {}
+        roster, seats = self._roster, defaultdict(list)
+        for each, *_ in chain(self._sent, *map(dict.values, self._waiting.values())):
+            if each.note.save is not None:
+                connection = roster.connection_of.get(each.worker)
+                if not connection or roster.leaving[connection]:
+                    seats[each.key].append(each.seat)
+        self._has_told_of_some, self._has_news = bool(seats), False
+        self._review()
+        return dict(seats)
+
     def settle(self, refusals: list[str], now: float) -> None:
         """The leader's answers to the oldest that were sent, each empty unless it was refused."""
         answered = list(islice(self._sent, len(refusals)))
         for _ in answered:
             self._sent_bytes -= self._sent.popleft()[2]
+        self._has_news = self._has_told_of_some
         pairs = zip(answered, refusals, strict=True)
         _tell(
             self._roster,
@@ -154,7 +170,7 @@ class NoteQueue:
 
     def _review(self) -> None:
         is_due = self._gather_until == -math.inf or sum(self._waiting_bytes.values()) >= BATCH_BYTES
-        self.busy = bool(self._waiting) and is_due and self._sent_bytes < WINDOW_BYTES
+        self.busy = self._has_news or (bool(self._waiting) and is_due and self._sent_bytes < WINDOW_BYTES)
 
 
 def refuse_notes(roster: Roster, outbox: Outbox, rows: Column, blobs: list[bytes], now: float) -> None:

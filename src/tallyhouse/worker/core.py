@@ -200,7 +200,7 @@ class WorkerCore:
         data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
         notes = self.notes if self.notes and self.welcome.notes else None
         if notes:
-            data += notes.take_frames(done, now, is_last)
+            data += notes.take_frames(done, now, is_last or (self.draining and not self.tasks))
         awaited = None if is_last else notes
         if self._retrying:
             data += self._retrying_frames(done, awaited)

@@ -20,7 +20,6 @@ POLL_S = 0.05  # also the time that tasks on their way have to arrive and be rel
 LAST_POLL_S = 0.01
 LEAST_S = 0.4  # for last saves and spend, even with no grace
 DOUBTFUL_S = 1.0  # for what may never come: the end of a thread, or a connection
-SAVE_S = 0.03  # that a state of the largest size may take, while a whole fleet is sending theirs
 
 
 class Drain:
@@ -44,25 +43,15 @@ class Drain:
         self._stop_at, self._end_at = min(self._stop_at, stop_at), min(self._end_at, end_at)
 
     async def run(self) -> None:
-        began = monotonic()
         while (left_s := self._stop_at - monotonic()) > 0:
             await asyncio.sleep(min(left_s, POLL_S))
             self._give_up(self._slots.starting_after(self._stop_at))
-            self._give_up(self._short_of_time_to_save(began))
             self._hand_back(self._is_settled)
             if not (self._core.tasks or self._parting or self._owes_notes):
                 break
         self._give_up([task for task in self._core.tasks.values() if not task.row])
         await self._wait_for_last_notes()
         self._hand_back(lambda _: True)
-
-    def _short_of_time_to_save(self, began: float) -> list[Task]:
-        """Tasks that have states are stopped in time to send one more each, but get half of the drain."""
-        now = monotonic()
-        if now < (began + self._end_at) / 2:
-            return []
-        saving = [task for task in self._core.tasks.values() if not task.row and task.last_state is not None]
-        return saving if now + SAVE_S * len(saving) >= self._stop_at else []
 
     async def _wait_for_last_notes(self) -> None:
         """An async handler that was cancelled before the drain may be cleaning up too."""

@@ -145,12 +145,8 @@ class Task(Struct, gc=False, eq=False):
     @property
     def saved(self) -> Any:
         """The last state that was saved for this seat, by this worker or an earlier one, or None."""
-        return None if (data := self.last_state) is None else values.decode(data)
-
-    @property
-    def last_state(self) -> bytes | None:
-        """The same, encoded."""
-        return self.state or (self.offer.extra.saved if self.offer.extra else None)
+        data = self.state or (self.offer.extra.saved if self.offer.extra else None)
+        return None if data is None else values.decode(data)
 
     def save(self, state: object) -> None:
         """Keep up to 64 KiB for the seat's next worker. It does not wait, and the state is in no seal."""

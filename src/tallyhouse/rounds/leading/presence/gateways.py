@@ -89,6 +89,7 @@ class Session:
     granted: int = 0  # and for which it has one that it has yet to answer
     granted_at: float = -math.inf
     granted_in: int = 0  # that update's serial
+    saving: dict[int, list[int]] = field(default_factory=dict)  # see `Report`
 
     @property
     def number(self) -> int:
@@ -189,7 +190,7 @@ class Session:
         self.has_told_all |= not report.more
         self.opened_at = None if report.open_for is None else clock - report.open_for
         self.fresh_bytes, self.late_bytes = report.wanted_bytes
-        self.backed_up = report.backed_up
+        self.backed_up, self.saving = report.backed_up, report.saving
         if report.applied >= self.granted_in:
             self.granted = 0
         self.zones = report.zones or self.zones

@@ -213,10 +213,13 @@ class Offers:
         """Deals as many as gateways can take now, unless the caller has worked out their `shares`."""
         need, table, size = open_round.need, open_round.seats, open_round.round.input_bytes
         orders = []
+        for session in self.sessions if seats & table.attempts.sent and not shares else ():
+            for seat in session.saving.get(open_round.round.key, ()):
+                seats &= ~(1 << seat)  # its last state is on its way
         if (saved := open_round.round.asked.saved) and not shares:
             seats = self._resumes.affordable(saved, seats, self.sessions.judged_at)
-            if not seats:
-                return []
+        if not seats:
+            return []
         shares = shares or self._follow_last_deal(open_round, seats) or self._share_out(open_round, seats)
         for session, count in shares:
             part = bitmaps.lowest(seats, count)
