@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 import tallyhouse as th
+from tallyhouse.config.tokens import OTHER_CLUSTER
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.relay.server import RelayServer, listen_for_workers
 from tallyhouse.worker.dialer import Dialer
@@ -18,7 +19,7 @@ BALANCER = {"balancer": "lb:7000"}
 @pytest.mark.parametrize("has_joined", [False, True])
 def test_behind_a_balancer_a_refusal_is_final_only_from_most_of_its_backends(has_joined):
     dialer = welcomed(BALANCER) if has_joined else Dialer(BALANCER, Random(1), 0.0)
-    refusal, down = th.Unauthorized("no"), th.Unavailable("down")
+    refusal, down = th.Unauthorized(OTHER_CLUSTER), th.Unavailable("down")
     for why in [refusal] * 5 + [down, down, down, refusal] * 100:
         dialer.failed(why, dialer.dial.at)
     with pytest.raises(th.Unauthorized):

@@ -17,7 +17,6 @@ from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
-from tallyhouse.worker.dialer import BALANCED_REFUSALS
 from tests.worker.hosts import eventually, script, serving
 from tests.worker.scripted import outcomes, pack, tasks
 
@@ -190,7 +189,7 @@ def test_a_result_is_resent_after_a_reset_and_after_silence(gateway):
 
 def test_overload_is_a_retry_and_a_bad_token_is_not(gateway):
     with serving(worker_of(gateway, plain)) as (served,):
-        for error in ["Overloaded"] + ["Unauthorized"] * BALANCED_REFUSALS:  # one address may be a balancer
+        for error in ("Overloaded", "Unauthorized"):
             gateway.accept(frame(wire.REJECT, pack(wire.Reject(error=error, message="said the node"))))
         eventually(served.done)
     with pytest.raises(th.Unauthorized, match="said the node"):

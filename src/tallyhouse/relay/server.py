@@ -14,7 +14,7 @@ from time import monotonic
 from tallyhouse import limits
 from tallyhouse.config.addresses import relay_endpoint, relay_uses_tls
 from tallyhouse.config.profile import ProfileSource, load_profile
-from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.relay._trays import Trays
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
@@ -23,7 +23,7 @@ from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.socket_path import listen_unix
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 from tallyhouse.worker.connecting import Connector
-from tallyhouse.worker.dialer import Moved
+from tallyhouse.worker.dialer import Moved, untrusted
 
 UNSENT_BYTES = 8 * limits.MIB  # on the active link, past which workers are not read
 BACKLOG_S = 0.001  # between tries at what a worker's socket would not take
@@ -58,8 +58,7 @@ class LinkSocket(asyncio.Protocol):
         try:
             self.transport = await server.open_link(link, self)
         except ssl.SSLCertVerificationError as error:
-            why = f"the certificate of node {link.dial.node!r} is not trusted: {error.verify_message}"
-            server.link_lost(link, Unauthorized(why))
+            server.link_lost(link, untrusted(link.dial.node, error.verify_message))
         except (OSError, Unavailable) as error:
             server.link_lost(link, Unavailable(str(error) or "no answer"))
         else:

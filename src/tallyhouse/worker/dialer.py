@@ -21,7 +21,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tallyhouse.config.addresses import relay_endpoint
-from tallyhouse.errors import Overloaded, TallyhouseError, Unavailable
+from tallyhouse.config.tokens import OTHER_CLUSTER
+from tallyhouse.errors import Overloaded, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import WORKER_PORT, balancer_of, endpoint, still_listed
 from tallyhouse.timers import (
     BROKEN_PAUSE_S,
@@ -53,6 +54,7 @@ BALANCED_REFUSALS = 20  # by which they must outnumber other failures, where one
 
 RELAY = "(relay)"  # in place of a node's name
 PROBE = frame(BEAT)  # a relay that is serving answers with the same bytes
+_UNTRUSTED = "is not trusted"
 
 
 class Moved(Unavailable):
@@ -80,6 +82,10 @@ class NoWelcome(Unavailable):
 
 class Overtaken(NoWelcome):
     """Another dial begins, while this one may yet be answered."""
+
+
+def untrusted(node: str, fault: str) -> Unauthorized:
+    return Unauthorized(f"the certificate of node {node!r} {_UNTRUSTED}: {fault}")
 
 
 class Dial(Struct, frozen=True):
@@ -203,7 +209,7 @@ class Dialer:
 
     def is_refused(self, node: str, why: TallyhouseError) -> bool:
         """Note why a dial to this node failed. Returns whether that makes most nodes' refusals final."""
-        if self._may_be_balanced:
+        if self._may_be_balanced and (self._nodes or not _is_from_own_cluster(why)):
             if not isinstance(why, Overtaken):
                 self._refusals = self._refusals + 1 if _is_refusal(why) else max(0, self._refusals - 1)
             return self._refusals >= BALANCED_REFUSALS and _is_refusal(why)
@@ -292,6 +298,11 @@ class Dialer:
         gap_s = RACE_GAP_S + WELCOME_TRIPS * self._round_trip_s if at < self._race_until else None
         self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s, gap_s)
         return self.dial
+
+
+def _is_from_own_cluster(why: TallyhouseError) -> bool:
+    """Whether a node of the token's own cluster has refused it."""
+    return isinstance(why, Unauthorized) and not any(each in str(why) for each in (OTHER_CLUSTER, _UNTRUSTED))
 
 
 def _is_refusal(why: TallyhouseError) -> bool:

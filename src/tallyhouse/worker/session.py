@@ -13,7 +13,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from tallyhouse.config.profile import ProfileSource, load_profile
-from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S, MOST_RESENDS
 from tallyhouse.wire.transport.tcp import tcp_info
@@ -21,7 +21,7 @@ from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.connecting import Connector
 from tallyhouse.worker.core import WorkerCore
-from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome
+from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome, untrusted
 from tallyhouse.worker.drain import Drain
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.race import race
@@ -198,9 +198,7 @@ class Session:
                 lambda: self._open(dial, self._receive), gap_s, lambda spare: spare.transport.abort()
             )
         except ssl.SSLCertVerificationError as error:
-            return Unauthorized(
-                f"the certificate of node {dial.node!r} is not trusted: {error.verify_message}"
-            )
+            return untrusted(dial.node, error.verify_message)
         except OSError as error:
             return Unavailable(str(error) or "no answer")
         except NoWelcome as error:
