@@ -36,3 +36,5 @@ A plain isolated handler still sees the starting thread's context, as earlier re
 
 Each process also holds the script's variables of under 1 MiB that its handler never names. Two views of one array bring that whole array. Neither is measured.
 A module's object that the handler reaches only by a computed name is left behind if it is too large to compare, or differs and is over 1 MiB.
+
+**What a tester broke.** An independent model tester found that about 64 linked objects were refused, which 0.5.0 ran rightly. The comparison ran out of stack, and took that for a difference. It now has room for every described object.

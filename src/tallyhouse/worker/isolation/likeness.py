@@ -19,6 +19,7 @@ from tallyhouse.worker.isolation.description import SCRIPT, Description, Made, N
 from tallyhouse.worker.isolation.reach import PLAIN
 
 _MISSING = object()
+_FRAMES = 12  # at most, from one object to the next
 _REUSED = "__pydantic_validator__", "__pydantic_serializer__"  # a copy defers to one that its class still has
 
 
@@ -60,8 +61,13 @@ class Likeness:
         while found and self._partial:
             self._settled.pop(self._partial.pop(), None)
         self._pair(deque([*found, *more]))
-        for each in (*found, *more):
-            self._part(*each)
+        limit = sys.getrecursionlimit()
+        sys.setrecursionlimit(min(limit + _FRAMES * len(self._nodes), 2**31 - 1))  # they may be in one chain
+        try:
+            for each in (*found, *more):
+                self._part(*each)
+        finally:
+            sys.setrecursionlimit(limit)
         for number in list(self._settled):
             if len(self._nodes[number].subclasses) > 1:
                 self._order_subclasses(number)
