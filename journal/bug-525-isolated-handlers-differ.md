@@ -38,3 +38,7 @@ Each process also holds the script's variables of under 1 MiB that its handler n
 A module's object that the handler reaches only by a computed name is left behind if it is too large to compare, or differs and is over 1 MiB.
 
 **What a tester broke.** An independent model tester found that about 64 linked objects were refused, which 0.5.0 ran rightly. The comparison ran out of stack, and took that for a difference. It now has room for every described object.
+A `typing.NamedTuple` of the script's was refused too, since its copy was given `__slots__` twice. Both are mended.
+
+It also found three silent differences that 0.5.0 has too, and that are still open: a module's classes from a factory appear twice in `__subclasses__()`, and a patch to Python's library
+is missed if it is a `partial` or uses `autospec`. See `tests/known/test_525_silent_differences.py`.

@@ -235,7 +235,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if module_of(value) in sys.stdlib_module_names and hasattr(home, value.__name__):
                     return getattr, (home, value.__name__)  # where a patch has taken its place
                 raise Unsendable(f"a native class {UNPICKLABLE}")
-            if kind in (type, abc.ABCMeta) and "__slots__" in vars(value):
+            is_plain = NamedTuple not in vars(value).get("__orig_bases__", ())  # which gives it its slots
+            if is_plain and kind in (type, abc.ABCMeta) and "__slots__" in vars(value):
                 reduced[1][3]["__slots__"] = value.__slots__  # in the body that the class is made from
             hooked = [each for each in value.__mro__[1:-1] if "__init_subclass__" in vars(each)]
             muted = [] if any(is_imported(module_of(each)) for each in hooked) else hooked
