@@ -46,7 +46,7 @@ class Vote(Base, frozen=True, tag="vote"):
     def votes(self) -> bool:
         return True
 
-    @property
+    @cached_property
     def footprint(self) -> Footprint:
         if self.choices is None:
             return Footprint(16, entries=1)

@@ -23,6 +23,7 @@ class Looks:
         self._keys: OrderedDict[int, OrderedDict[int, float]] = OrderedDict()
         self._turn_at: dict[int, float] = {}  # by job: when it last had one
         self._urgent: dict[int, OrderedDict[int, None]] = {}  # by job: those of its keys that go first
+        self._owed: dict[int, int] = {}  # by job: see `owe`
 
     def __bool__(self) -> bool:
         return bool(self._keys)
@@ -60,6 +61,13 @@ class Looks:
         self.now, self._followed = self.now + min(clock - self._followed, LONGEST_STEP_S), clock
         if not self._keys:
             self._idle_at = self.now
+        owed, self._owed = list(self._owed.values()), {}
+        self.add(owed)
+        self.put_first(owed)
+
+    def owe(self, key: int) -> None:
+        """Other jobs' seals left no room for this round's, so its job goes first in the next entry."""
+        self._owed.setdefault(job_of(key), key)
 
     def add(self, keys: Iterable[int]) -> None:
         """A round that is here already keeps its place."""
@@ -74,6 +82,8 @@ class Looks:
 
     def discard(self, key: int) -> None:
         job = job_of(key)
+        if self._owed.get(job) == key:
+            del self._owed[job]
         if (keys := self._keys.get(job)) and keys.pop(key, None) is not None:
             if job in self._urgent:
                 self._urgent[job].pop(key, None)

@@ -31,6 +31,9 @@ class Allowance:
         spent_s = self._spent_s.setdefault(job, 0.0)
         return self.total_s < STEP_S or spent_s < STEP_S / len(self._spent_s)
 
+    def has_served(self, job: int) -> bool:
+        return bool(self._spent_s.get(job))
+
     def charge(self, job: int, began: float) -> None:
         """For work that began at that reading of the stopwatch."""
         seconds = self._stopwatch() - began

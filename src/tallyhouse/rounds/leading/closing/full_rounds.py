@@ -153,7 +153,9 @@ class FullRounds:
         sealing.add_seal(_finish(pieces), round_, entry, self._surroundings.wall_time())
 
     def _stencil(self, quiet: QuietRound) -> Stencil | None:
-        """None if such a round does not close before its deadline."""
+        """None if such a round does not close before its deadline, or its result is always large."""
+        if quiet.round.spec.aggregate.footprint.fixed_bytes > head_starts.WORTH_BYTES // SMALL_SHARE:
+            return None
         round_, sample = quiet.round, blank(quiet.round, 0.0)
         labels = _all_fresh(quiet.bundle.seats)
         self._fleet.setbacks.note(round_, labels, round_.started)
