@@ -9,6 +9,9 @@
 | One `enqueue` into a paused job with no workers was split over two versions. | Its inputs were queued as single submits are. | They are queued as unchosen. The leader tries a version on eight at a time, and the first opening under one that has graded binds the rest, on every replica. A trial that the driver cannot finish ends the same way. |
 | By reading: a run took a version as proven because it had rounds open. | Unsealed rounds counted as grades. | Only settled grades prove one. |
 
+**What failed.** An independent model tester resumed a job just before its workers connected. Its rounds opened with no version, and each drew its own. They now take one together.
+They get no trial, since holding them for one would use up their deadlines, so a broken version can still spoil them: `tests/known/test_526_opened_before_its_workers.py`.
+
 **Weighed and dropped.** Binding a paused job's new keys to the version of its stored grades would seal them all short if only a newer version came back. They only favour it.
 Marking a run's inputs by their owner would not outlast a backup.
 

@@ -48,3 +48,22 @@ def test_inputs_on_disk_are_bound_too_and_single_submits_are_not():
         assert len(job.spool) == 5
         unchosen.bind(job, job.queue[0].version, "v")
         assert [job.queued(number).version for number in range(1, 10)] == ["v", "v", ""] * 3
+
+
+def opened_before_its_workers(*values):
+    """The workers of two versions, which give these values, are then first heard of together."""
+    bench = Bench(fanout=1)
+    enqueue(bench, 30)
+    bench.run(1)
+    assert bench.shards[1].machine.jobs[1].opened == 30
+    bench.nodes["a"].freeze()
+    for version, value in enumerate(values):
+        bench.hire("aa", work_s=0.1, value=value, version=f"v{version}", slots=4)
+    bench.nodes["a"].recover()
+    bench.run(12)
+    return bench.seals
+
+
+def test_rounds_that_opened_before_any_worker_keep_to_one_too():
+    seals = opened_before_its_workers(1, 1)
+    assert Counter((seal.status, seal.version) for seal in seals) == {("complete", seals[0].version): 30}

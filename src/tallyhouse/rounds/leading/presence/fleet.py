@@ -19,7 +19,7 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.bulk import unchosen
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, is_unchosen
+from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Round, is_unchosen
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
 
 TRIAL_ROUNDS = 8  # that unchosen inputs may have open under a version that has yet to grade any
@@ -39,6 +39,7 @@ class Fleet:
         self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
         self.throttles = Throttles(machine, self.served, self.bad_inputs)
         self._totals: dict[Need, Supply] = {}
+        self._late_choices: dict[int, str | None] = {}  # by job
         self._passable_since: dict[int, float] = {}  # by restored job: a later input has had its workers
         self._versions: dict[Need, list[Need]] | None = None
 
@@ -173,6 +174,21 @@ class Fleet:
         if is_unchosen(bound):
             bound = self._for_unchosen(job, bound)
         return self.free_choices(job, spec) if bound == UNDECIDED else [spec.need.at(bound)]
+
+    def late_choice(self, job: Job, round_: Round) -> Need:
+        """For a round that opened with no workers. Unchosen ones keep together, as their deadlines run."""
+        asked, spec = round_.asked.version, round_.spec
+        if not is_unchosen(asked) or job.spec.version is not None:
+            return self.free_choices(job, spec)[0]
+        live = self._at_floor(spec) or {version: n for version, n in self.live_by_version(spec).items() if n}
+        known = [*unchosen.proven(job, asked), self._late_choices.get(job.id, UNDECIDED)]
+        version = next((each for each in known if each in live), UNDECIDED)
+        if version == UNDECIDED:
+            version = self.free_choices(job, spec)[0].version
+        if job.id not in self._late_choices:
+            self._late_choices = {id: old for id, old in self._late_choices.items() if id in self._machine.jobs}
+        self._late_choices[job.id] = version
+        return spec.need.at(version)
 
     def awaits_trial(self, job: Job, opening: int) -> bool:
         """Whether an unchosen input must wait to see a version grade the job's open and opening rounds."""

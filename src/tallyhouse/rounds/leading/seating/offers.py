@@ -142,7 +142,7 @@ class Offers:
     def decide_version(self, open_round: OpenRound) -> None:
         """For a round that opened when no worker was live. Dealing its seats logs the choice."""
         round_ = open_round.round
-        need = self._fleet.free_choices(self._machine.jobs[job_of(round_.key)], round_.spec)[0]
+        need = self._fleet.late_choice(self._machine.jobs[job_of(round_.key)], round_)
         if self._fleet.total(need).able or self._fleet.total(round_.spec.need).able:
             open_round.need = need
 
