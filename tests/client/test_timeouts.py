@@ -26,6 +26,7 @@ def test_it_stops_the_rounds_of_a_driver_that_has_left(shared, crew):
         next(client.job(job.name).map(iter([("quick", 0), ("slow", 150)]), timeout=4))
     seal = job.seal(2, timeout=30)
     assert seal.closed_by == "cancelled" or seal.cancelled
+    assert "left a timeout with" in [event.action for event in crew._client.audit(job=job.name)]
 
 
 def test_with_no_workers_its_inputs_are_withdrawn_and_count_as_no_short_round(crew):

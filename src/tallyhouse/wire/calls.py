@@ -209,6 +209,7 @@ class ChangeJob(JobCall, kw_only=True):
         changed = [*sorted(self.spec), *["input"] * (self.input is not None)]
         changed += ["start"] * (self.start_in is not None or self.start_at is not None)
         actions = [f"changed {', '.join(changed)} of"] * bool(changed) + ["cancelled"] * bool(self.cancel)
+        actions += ["left a timeout with"] * (self.stop_in is not None)
         return actions + (
             [] if self.state is None else ["resumed" if self.state == "running" else self.state]
         )
