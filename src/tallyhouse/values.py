@@ -199,7 +199,15 @@ def _sendable(part: Any, as_json: Any) -> Any:
         return dict(zip(as_json, map(_sendable, items, as_json.values()), strict=True))
     if isinstance(part, Sequence) and isinstance(as_json, list) and len(part) == len(as_json):
         return list(map(_sendable, part, as_json))
-    return _in_order(as_json) if isinstance(part, Set) and isinstance(as_json, list) else as_json
+    if isinstance(part, Set) and isinstance(as_json, list):
+        if any(map(_has_set, part)):
+            raise TypeError("cannot encode a set that holds both sets and dates or the like: use lists")
+        return _in_order(as_json)
+    return as_json
+
+
+def _has_set(part: Any) -> bool:
+    return isinstance(part, Set) or (isinstance(part, tuple) and any(map(_has_set, part)))
 
 
 def _with_sorted_sets(part: Any) -> Any:

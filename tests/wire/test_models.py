@@ -54,3 +54,5 @@ def test_a_models_sets_are_the_same_in_every_run():
     words, days = list("abcdefghij"), [datetime.date(2020, 1, n) for n in range(1, 10)]
     sent = decode(encode(Grade(score=1, extra=[set(words), set(days), {frozenset(words)}])))
     assert sent["extra"] == [words, list(map(str, days)), [words]]
+    with pytest.raises(TypeError, match="use lists"):
+        encode(Grade(score=1, extra={(days[0], frozenset(words))}))

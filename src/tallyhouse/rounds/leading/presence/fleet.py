@@ -186,7 +186,9 @@ class Fleet:
         if version == UNDECIDED:
             version = self.free_choices(job, spec)[0].version
         if job.id not in self._late_choices:
-            self._late_choices = {id: old for id, old in self._late_choices.items() if id in self._machine.jobs}
+            self._late_choices = {
+                id: old for id, old in self._late_choices.items() if id in self._machine.jobs
+            }
         self._late_choices[job.id] = version
         return spec.need.at(version)
 
