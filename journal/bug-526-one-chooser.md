@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `enqueue`, `--detach`, a file of over 2 MiB and an HTTP batch regraded a file that had new records on top. | Each chose from its own few first keys. | All take one sample, in `client/versions.py`: the first 16 keys and 1,008 spread over the rest. If none of a partial sample is graded, the job's other grades decide. `enqueue` reads an iterator ahead until it meets a graded key. |
-| `enqueue` and an HTTP batch gave everything to a broken version beside a sound one. | They ran no trial. | They share one: three probes, and 5 s. |
+| `enqueue` and an HTTP batch gave everything to a broken version beside a sound one. | They ran no trial. | They share one: eight probes, and 5 s. |
 | One `enqueue` into a paused job with no workers was split over two versions. | Its inputs were queued as single submits are. | They are queued as unchosen. The leader tries a version on eight at a time, and the first opening under one that has graded binds the rest, on every replica. A trial that the driver cannot finish ends the same way. |
 | By reading: a run took a version as proven because it had rounds open. | Unsealed rounds counted as grades. | Only settled grades prove one. |
 

@@ -99,6 +99,20 @@ def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(share
     assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
 
 
+@pytest.mark.parametrize("keys", [list("abcdefgh"), [None] * 8], ids=["keys", "no keys"])
+def test_the_next_http_batch_leaves_a_broken_version_for_a_sound_one(shared, crew, release, keys):
+    job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
+    rounds = [{"key": key, "input": n, "retry": True} for n, key in enumerate(keys)]
+    for status in "short", "complete":
+        job.pause()  # so that it gets no trial
+        batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
+        job.resume()
+        seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
+        assert [(seal.key, seal.status) for seal in seals] == [(key, status) for key in keys]
+        assert {seal.version for seal in seals} == {batch["version"]}
+    assert not is_broken[batch["version"]]
+
+
 def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(shared, crew, release):
     both, job = [release(name, raises) for name in ("r1", "r2")], crew.job(th.Sum(), fanout=1, attempts=1)
     batch = Api(shared)("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=job.name)
@@ -106,7 +120,7 @@ def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(s
     assert batch["rounds"] == [1] and sum(each.inputs[0] for each in both) == job.info().submitted == 1
 
 
-@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 11)])
+@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 8)])
 def test_bad_rows_on_top_of_an_http_batch_cost_no_second_grade(shared, crew, release, bad, rounds):
     both = [release(name, lambda task: raises(task) if task.input < bad else 1) for name in ("r1", "r2")]
     job, inputs = panel(crew, deadline=20), [{"key": str(n), "input": n} for n in range(8)]

@@ -29,7 +29,7 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.cursor import Cursor
 
 SAMPLE_KEYS = 1024
-PROBES = 3
+PROBES = 8
 PROBING_S = 5.0  # in all
 BUSY_ROUNDS = 32  # unsettled ones, behind which probes would tell nothing in time
 
