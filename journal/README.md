@@ -140,6 +140,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 
 | Record | Outcome | Does it stand? |
 | --- | --- | --- |
+| [Why a quicker build was held back](held-back.md) | A p99 of 933 ms and several fixes, but fault tests failed. It lists that work's own entries. | No: its code is lost |
 | [The baseline](baseline.md) | The first whole system carried the storm on 9 cores, with a p99 of 1.7 s or more. | As a point of comparison |
 | [The figures of 0.1.0](figures-0.1.0.md) | [The storm](storm-0.1.0.png) had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
 | [Figures from before 0.4.0](figures-before-0.4.0.md) | The relayed storm had a p99 of 1.0 to 1.3 s on 4.5 to 6.2 cores. | The figures are old |
@@ -439,3 +440,61 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [381](bug-381-cancel-with-a-generator.md) | `cancel` with a generator could hang a blocking client |
 | [390](bug-390-bench-test-and-a-moved-worker.md) | The test of benching failed when a hung worker was told to move |
 | [401](bug-401-mixed-builds.md) | Two builds under one format number lost seals; with kept values, views on trial, the shard's clock and `explain` |
+| [500](bug-500-restart-deletes-history.md) | Restarts alone deleted confirmed seals and keys |
+| [501](bug-501-replay-differs.md) | A replay differed from the first apply |
+| [502](bug-502-expiry-before-the-seal.md) | Seals and inputs expired before anyone could read them |
+| [503](bug-503-saves-lost-or-old.md) | Saved states were lost, or a seat's next worker got an old one |
+| [504](bug-504-spend-lost.md) | Spend was lost, so budgets were passed |
+| [505](bug-505-restore-forgets-rounds.md) | A restore forgot what an open round was |
+| [506](bug-506-close-drops-settled-rounds.md) | Closing a paused job dropped rounds that had settled |
+| [507](bug-507-shelved-input-crashes-leaders.md) | A panel round with a shelved input crashed every leader in turn |
+| [508](bug-508-backlog-fills-followers.md) | A backlog filled the followers' disks, and could not be deleted |
+| [509](bug-509-cancel-by-hash.md) | A cancel by key could withdraw another input |
+| [509](bug-509-cancel-spoils-an-archive.md) | A cancel spoilt an archive that an isolated handler kept open |
+| [509](bug-509-negative-nan.md) | An old key with a negative NaN was not found by its plain twin |
+| [510](bug-510-revoked-token-beyond-the-catalog.md) | A revoked token still worked at a node that was cut off from the catalog |
+| [511](bug-511-wrong-audit.md) | The audit missed a copied token, and named the wrong token for a cancel |
+| [512](bug-512-dashboard-keeps-last-team.md) | The dashboard showed the last team's data to the next |
+| [513](bug-513-token-in-errors.md) | Errors printed a whole token |
+| [514](bug-514-one-team-shuts-others-out.md) | One team could shut others out, pass its priority, and read their totals |
+| [524](bug-524-restart-opens-the-queue.md) | A restart of the workers opened a job's whole queue |
+| [525](bug-525-isolated-handlers-differ.md) | An isolated handler silently gave another answer than it did unisolated |
+| [526](bug-526-one-chooser.md) | Graded keys were paid for again, or a run went to the wrong version |
+| [527](bug-527-changing-files.md) | `submit` graded text that no file held, or lost a first record |
+| [528](bug-528-wrong-round.md) | A key or a read gave the wrong round |
+| [530](bug-530-timeout-counted-loading.md) | `task_timeout` counted the loading of a task's process |
+| [532](bug-532-capacity-and-dashboard.md) | `capacity()` and the dashboard gave false figures |
+| [532](bug-532-submit-reports.md) | The command line and the client made false reports |
+| [540](bug-540-missed-cancels.md) | A worker that was away never heard of a cancel or a delete |
+| [541](bug-541-timeouts.md) | `map(timeout=)` did not hold |
+| [542](bug-542-old-sqlite.md) | An older SQLite was taken for damage on every node |
+| [543](bug-543-large-job-fails-backup.md) | One job within every limit made every backup fail |
+| [544](bug-544-proxies-and-balancers.md) | Workers behind a proxy or a balancer gave up, or never got back |
+| [545](bug-545-useless-relays.md) | A failed take-over or a full log left a relay useless |
+| [546](bug-546-type-variables.md) | On Python 3.12 and later, a `TypeVar` stopped an isolated worker from starting |
+| [547](bug-547-clients-waits.md) | Clients' waits ended late or wrongly |
+| [548](bug-548-spend-accounts.md) | Spend accounts outlived their workers and jobs |
+| [548](bug-548-spent-blocks.md) | Each spent block of a queue on disk left a row |
+| [549](bug-549-late-results-wait-for-minutes.md) | Under overload, late results had no outcome for minutes |
+| [550](bug-550-generator-in-a-read.md) | An idle async generator cannot be closed once its `map` is left |
+| [550](bug-550-search-for-garbage.md) | A search for garbage deposed a leader with many open rounds |
+| [550](bug-550-slow-arrays-over-http.md) | A seal of many small arrays was very slow to read over HTTP |
+| [550](bug-550-splits-and-frozen-streams.md) | A create waits out some splits, and an HTTP stream is silent while its node is frozen |
+| [563](bug-563-rate-passed.md) | A job passed its rate at each election, and after each lull |
+| [564](bug-564-unequal-shares-for-teams.md) | Teams did not get equal shares of their workers |
+| [740](bug-740-command-error-object.md) | A command's error was dropped, and its placeholder value sealed as a score |
+| [741](bug-741-count-after-a-restart.md) | The live count can be too low just after most nodes restart |
+| [760](bug-760-second-drivers-inputs.md) | One driver's Ctrl-C or timeout withdrew inputs that another had submitted too |
+| [761](bug-761-pydantic-models.md) | A pydantic model was silently changed, and differed between runs |
+| [762](bug-762-long-keys.md) | A rerun with long keys failed as too large |
+| [763](bug-763-skimmed-files.md) | The skim of a large file passed what a small one is refused for |
+| [764](bug-764-shuffled-parquet.md) | A shuffled frame, saved as Parquet, is paid for again |
+| [765](bug-765-refused-yet-graded.md) | A submit that raised `Overloaded` was graded anyway |
+| [766](bug-766-partial-beside-poison.md) | At the default patience, a poison input can leave a sound one partial |
+| [767](bug-767-many-choices.md) | Small rounds with large results deposed leader after leader |
+| [780](bug-780-export-always-refused.md) | An HTTP export within its limit was a 503 every time |
+| [781](bug-781-long-name-with-its-team.md) | An admin could not name a team's job that had a long name |
+| [801](bug-801-recover-prefers-empty-replicas.md) | `recover` started a shard empty beside a replica that had everything |
+| [802](bug-802-full-new-node.md) | A node that was added with a full disk could not be removed |
+| [803](bug-803-dead-joiner-blocks-removal.md) | `node remove` never ended if the node that was to take its replicas died |
+| [804](bug-804-node-add-edits-balancer-profile.md) | `node add` turned a load balancer's profile into an ordinary one |
