@@ -11,7 +11,8 @@
 **Wrong guesses.** The cut at 32 claims was first blamed for the second row, but all 31 lines' claims fitted. Counting a line's open seats as held gave the quick team only a third of the slots, as many of its seats are on their way to a worker or back.
 Leaving out seats on their way let the slow team take every free slot in one entry. So they count against their own team, and not for its rivals. Once a team's 48 lines were let go together, each took the same 14 free slots, so they now allow for each other.
 
-**What is left.** On real processes and a busy host, the quick team and the team with one job each get about 41%, not half. Shares between teams in a cluster that is divided into cells were not tried.
+**What is left.** On real processes and a busy host, the quick team and the team with one job each get about 41%, not half. On an overloaded host the quick team got 32% to 35%, and so missed the tester's bar of 35% in two runs of three.
+Shares between teams in a cluster that is divided into cells were not tried.
 A higher priority with a wide round and a tight deadline still gets half of the slots: see [bug 168](bug-168-shares-and-waits.md).
 
 **Test.** `tests/seats/test_team_shares.py`.
