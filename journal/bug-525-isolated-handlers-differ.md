@@ -40,5 +40,5 @@ A module's object that the handler reaches only by a computed name is left behin
 **What a tester broke.** An independent model tester found that about 64 linked objects were refused, which 0.5.0 ran rightly. The comparison ran out of stack, and took that for a difference. It now has room for every described object.
 A `typing.NamedTuple` of the script's was refused too, since its copy was given `__slots__` twice. Both are mended.
 
-It also found three silent differences that 0.5.0 has too, and that are still open: a module's classes from a factory appear twice in `__subclasses__()`, and a patch to Python's library
+It also found four silent differences that 0.5.0 has too, and that are still open: a module's classes from a factory appear twice in `__subclasses__()`, a plugin that a task imports by a computed name registers twice, and a patch to Python's library
 is missed if it is a `partial` or uses `autospec`. See `tests/known/test_525_silent_differences.py`.

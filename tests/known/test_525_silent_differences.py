@@ -26,14 +26,22 @@ from unittest import mock
 mock.patch("getpass.getuser", autospec=True, return_value="nobody in particular").start()
 def grade(task): return getpass.getuser()
 """
+LATE = """
+import importlib, other, registry
+def grade(task):
+    importlib.import_module("OTHER".lower())
+    return len(registry.NAMES)
+"""
+PLUGIN = {"registry.py": "NAMES = []", "other.py": "import registry; registry.NAMES.append(1)"}
 PROGRAMS = {
+    "a plugin imported by a computed name": (LATE, PLUGIN),
     "classes from a factory": (SUBCLASSES, {"base.py": "class Rule: pass", "rules.py": RULES}),
     "a partial as a patch": (PARTIAL, {}),
     "a patch with autospec": (AUTOSPEC, {}),
 }
 
 
-@known("the comparison sees neither a second copy of a class nor such a patch")
+@known("the comparison sees no second copy of a class, late import or such patch")
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_isolation_changes_no_answer(gateway, profile, monkeypatch, name):
     monkeypatch.setattr(same, "PROGRAMS", PROGRAMS)
