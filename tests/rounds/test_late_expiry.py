@@ -100,6 +100,14 @@ def test_for_rounds_that_opened_before_jobs_knew_their_latest_deadline():
     assert seal.expires > 300 + KEEP_S
 
 
+def test_a_shelved_input_is_kept_while_its_round_is_open_and_no_longer():
+    bench, shelved = settled_behind_the_first(), Record(1, records.input_key(1, 1), b"input", 62.0)
+    assert not Retention(bench.follower.machine).has_expired(shelved, 9000)
+    resume(bench, bench.follower.machine, 9000)
+    bench.run(0.5)
+    assert Retention(bench.follower.machine).has_expired(shelved, 9000)
+
+
 def test_a_job_that_is_always_late_has_few_stretches_and_they_cover_every_round():
     job = Bench(keep=1000).shard.machine.jobs[1]
     for number in range(1, 200):

@@ -38,8 +38,11 @@ class Retention(Keeping):
         if (job := self._machine.jobs.get(records.job_of(key) or 0)) is None:
             return -math.inf
         match kind := key[4:5]:
-            case b"s" | b"q" | b"i" | b"d" | b"p":
-                is_of_list = kind == b"d" or (kind == b"p" and (key != record.key or not job.spec.keep))
+            case b"i" if not job.has_settled(int.from_bytes(key[5:9])):
+                return math.inf
+            case b"s" | b"q" | b"d" | b"p":
+                may_hold_result = key == record.key and job.spec.aggregate.grows
+                is_of_list = kind == b"d" or (kind == b"p" and not may_hold_result)
                 return job.needs_until(int.from_bytes(key[5:9]), is_of_list)
             case b"k" | b"o" if not (job.early or job.stretches):
                 return -math.inf
