@@ -30,4 +30,5 @@ work on a real log of a `map` with waves and an update every 0.7 s. It now build
 It took 16 to 36 s on such logs, 6 s with an update every 2 s, and 0.2 s with none.
 
 **Cost.** Shard format 7 and link protocol 7. The leader decodes each entry, and every replica hashes a little of it; neither was measured. The first start
-after the upgrade applies the log twice, and can wait up to 15 s if replicas disagree.
+after the upgrade applies the log twice, and waits up to a minute for an absent replica if the others disagree, or have unsealed inputs in a job
+with waves or changes. One that starts later than that takes their state.

@@ -11,8 +11,10 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.errors import NotFound, NotLeader
+from tallyhouse.replica.history import upgrading
 from tallyhouse.replica.history.upgrading import is_chosen
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.entry import FORMAT
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.calls import ChangeJob, FindKey, ReadSeals, ReplicaState, Seals
 from tallyhouse.wire.history import Lineage, Lookup, Record, Reinstate
@@ -219,3 +221,22 @@ OTHER = replace(USUAL, numbering=(7, 2))
 )
 def test_an_upgrade_goes_on_from_the_best_state(own, others, at_once, in_the_end):
     assert (is_chosen(own, others, True), is_chosen(own, others, False)) == (at_once, in_the_end)
+
+
+@pytest.mark.parametrize("has_queue", [False, True])
+def test_an_upgrade_waits_for_an_absent_peer_only_if_inputs_may_have_been_lost(has_queue):
+    with graded_story() as story:
+        story.call(ChangeJob(job=1, client=b"c", serial=1, state="paused"))
+        if has_queue:
+            story.call(story.submit("cat"))
+        story.settle()
+        *early, late = story.nodes
+        for node in story.nodes:
+            node.kill(REPLICA)
+        with patch.object(upgrading, "FORMATS", (FORMAT,)):
+            for node in early:
+                node.start()
+            story.world.clock.run(30)
+            assert (story.leader is None) == has_queue
+            late.start()
+            story.until(lambda: story.leader, 5)

@@ -12,14 +12,15 @@ from time import monotonic
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.replica.host import Host
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.history import Lineage, ReadLineage
 
 FORMATS = 5, 6
 LOOK_S = 0.1
 ANSWER_S = 1.0
-ABSENT_S = 5.0  # from the first election, for which a peer is waited for while the others do not agree
-BETTER_S = 15.0  # and for which one with a better state is
+ABSENT_S = 60.0  # from the first election, for which a peer is waited for if it could have the best state
+BETTER_S = 70.0  # and for which one with a better state is
 
 
 def lineage_of(shard: Shard) -> Lineage:
@@ -40,9 +41,18 @@ async def release_once_chosen(host: Host, shard: Shard, peers: Peers) -> None:
         if status.leader and status.applied == status.commit:
             elected_at = min(elected_at, monotonic())
             others = await asyncio.gather(*(_ask(peers, node) for node in peers.names))
-            if is_chosen(lineage_of(shard), others, is_patient=monotonic() < elected_at + ABSENT_S):
+            is_patient = monotonic() < elected_at + ABSENT_S
+            if is_patient and None in others and may_have_lost_inputs(shard.machine):
+                continue
+            if is_chosen(lineage_of(shard), others, is_patient):
                 break
     host.hold_back(False)
+
+
+def may_have_lost_inputs(machine: Machine) -> bool:
+    """Then even a majority may be wrong. Sealed rounds need no care, since histories are merged."""
+    unfinished = (job for job in machine.jobs.values() if job.submitted > job.sealed and not job.spec.every)
+    return any(job.spec.wave or job.serials for job in unfinished)
 
 
 def is_chosen(own: Lineage, others: list[Lineage | None], is_patient: bool) -> bool:
