@@ -29,6 +29,6 @@ The rehearsal stops after about a minute's work, and replicas that then differ m
 work on a real log of a `map` with waves and an update every 0.7 s. It now builds on the splits that it has found, and tries each distinct grouping once.
 It took 16 to 36 s on such logs, 6 s with an update every 2 s, and 0.2 s with none.
 
-**Cost.** Shard format 7 and link protocol 7. The leader decodes each entry, and every replica hashes a little of it; neither was measured. The first start
+**Cost.** Shard format 7 and link protocol 7. The leader decodes each entry, and every replica hashes what it stores; neither was measured. The first start
 after the upgrade applies the log twice, and waits up to a minute for an absent replica if the others disagree, or have unsealed inputs in a job
 with waves or changes. One that starts later than that takes their state.

@@ -72,11 +72,15 @@ def swap_inputs(machine):
     machine.jobs[1].queue.reverse()
 
 
+def change_a_request(machine):
+    machine.jobs[1].queue[0].request = b"another"
+
+
 def renumber(machine):
     machine.seq -= 2
 
 
-@pytest.mark.parametrize("spoil", [lose_an_input, swap_inputs, renumber])
+@pytest.mark.parametrize("spoil", [lose_an_input, swap_inputs, change_a_request, renumber])
 @pytest.mark.parametrize("count", [1, 2])
 def test_followers_that_differ_take_the_leaders_state_and_keep_it_through_a_restart(spoil, count):
     with graded_story() as story:

@@ -1,6 +1,6 @@
 """Shows whether a replica's state is its leader's. Each entry carries the leader's digest from just before.
 
-The digest covers all that has happened since format 7: every record's key and expiry, every command's answer,
+The digest covers all that has happened since format 7: every record, every command's answer,
 and what each round was opened on. A replica that differs finds out at the next entry, before any result of
 a round that it opened wrongly can count.
 """
@@ -36,10 +36,15 @@ def traced(machine: "Machine", answers: list["Answer"], stored: Sequence[Record 
     done = (
         opened,
         list(map(_gist, answers)),
-        [float(each.expires) for each in stored],
+        list(map(_summary, stored)),
         machine.jobs.held.total,
     )
     return xxh3_64_intdigest(encode(done), machine.trace)
+
+
+def _summary(stored: Record | Records) -> tuple[float, int]:
+    body = b"".join(stored.bodies) if isinstance(stored, Records) else stored.body
+    return float(stored.expires), xxh3_64_intdigest(body)
 
 
 def _gist(answer: "Answer") -> object:
