@@ -18,7 +18,7 @@ replicas for gone, and started their shard empty.
 - Any other row that loses its number is a *stray*. Its replica offers it to the leader, which logs it again, or logs its own record of that key.
   Every replica then has it under one number, so copies and backups need no second path. A key that the log stores during the lookup is left out.
 - A history that is numbered otherwise is set aside and copied afresh. What only it had is offered in the same way, and it is removed after that.
-- `backup` exits 1 if a job that never had a `keep` lacks a seal. It keeps the file, and `--allow-missing` accepts a known loss.
+- `backup` exits 1 if it lacks a seal that cannot have expired. It keeps the file, and `--allow-missing` accepts a known loss.
 - `recover` does nothing while a running node's replica is silent, unless it is given `--without`.
 
 Copying the negative rows between replicas was the first idea. A replica cannot know when it has them all, so it could still have denied a key.
@@ -27,6 +27,7 @@ Copying the negative rows between replicas was the first idea. A replica cannot 
 `tests/operations/test_missing_seals.py`; `tests/faults/test_silent_replicas.py`.
 
 **Limits.** What 0.5.0 deleted from every disk stays lost: `backup` reports such seals, but not keys or lists. A key that only a set-aside file has
-is not found until the alarm ends. A job whose `keep` was set and removed again before this release needs `--allow-missing`.
+is not found until the alarm ends. A job whose `keep` was set and removed again before this release needs `--allow-missing`. One whose `keep` has since been
+changed is not checked, nor is a seal's last hour.
 
 **Cost.** Shard format 7 and link protocol 7. A mend copies the shard's whole history, and needs disk for two copies meanwhile. Nothing in ordinary running.

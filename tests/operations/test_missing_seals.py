@@ -5,10 +5,12 @@ from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse.backup import file, take
+from tallyhouse.backup.survey import Contents
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.replicated.records import seal_key
 from tallyhouse.wire.backup import HistoryPage
 from tests.operations.helpers import run
+from tests.rounds.bench import Bench
 
 
 @pytest.mark.slow
@@ -17,6 +19,7 @@ def test_a_missing_seal_fails_it_unless_the_job_had_a_keep_or_the_loss_is_allowe
         usual = {"handler": "nobody", "aggregate": th.Sum(), "fanout": 1, "deadline": 0.2}
         jobs = [client.job(name, **usual) for name in ("kept", "expiring")]
         jobs[1].update(keep=600)
+        jobs.append(client.job("for a day", **usual, keep=86_400))
         for job in jobs * 2:
             job.submit(0).result(30)
         jobs[1].update(keep=None)
@@ -28,4 +31,13 @@ def test_a_missing_seal_fails_it_unless_the_job_had_a_keep_or_the_loss_is_allowe
     file.write(path := tmp_path / "backup", parts)
     refusal = run("backup", "--check", path, status=1)
     assert "'kept' lacks 1 of its 2 seals" in refusal and "expiring" not in refusal
+    assert "'for a day' lacks 1 of its 2 seals" in refusal
     assert "has all the rest" in run("backup", "--check", "--allow-missing", path)
+
+
+def test_in_an_old_job_with_a_keep_only_a_seal_after_a_recent_one_is_missed():
+    machine = Bench(keep=86_400).shard.machine
+    machine.clock, machine.jobs[1].sealed = 1e6, 5
+    samples = {1: [(2, 1e6 - 86_000), (4, 1e6 - 100)]}
+    contents = Contents(None, {1: machine}, {1: bytearray([0, 0, 1, 0, 1, 0])}, samples)
+    assert contents.holes == ["job 'job' lacks 1 of its 5 seals"]

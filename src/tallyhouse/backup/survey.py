@@ -1,5 +1,6 @@
 """Reads a whole backup file, to check it and to find the jobs that it holds."""
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,6 +17,8 @@ from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
 
+LAST_READS_S = 3600.0  # after a backup has read its jobs, within which it has read their last seals
+
 Blocks = dict[int | None, list[range]]  # by job: the rounds in each block of its spool
 
 
@@ -26,6 +29,7 @@ class Contents:
     head: file.Head
     machines: dict[int, Machine] = field(default_factory=dict)  # by shard
     seals: dict[int, bytearray] = field(default_factory=dict)  # by job and round: 1 if it is in the history
+    samples: dict[int, list[tuple[int, float]]] = field(default_factory=dict)  # rounds, and when they settled
 
     @property
     def jobs(self) -> list[tuple[int, Job]]:
@@ -33,13 +37,23 @@ class Contents:
 
     @property
     def holes(self) -> list[str]:
-        """Of jobs that are not known to have had a `keep`."""
+        """Of seals that cannot have expired."""
         holes = []
-        for _, job in self.jobs:
-            missing = job.sealed - self.seals.get(job.id, b"").count(1, 1, job.sealed + 1)
-            if missing and not (job.spec.keep or job.first_spec.keep or job.has_had_keep):
+        for shard, job in self.jobs:
+            kept = range(self._first_kept(self.machines[shard], job), job.sealed + 1)
+            if missing := len(kept) - self.seals.get(job.id, b"").count(1, kept.start, kept.stop):
                 holes.append(f"job {job.name!r} lacks {missing:,} of its {counted(job.sealed, 'seal')}")
         return holes
+
+    def _first_kept(self, machine: Machine, job: Job) -> int:
+        """Rounds seal in order, so all that follow one which settled lately enough must be kept too."""
+        keep_s = min(job.spec.keep or math.inf, job.first_spec.keep or math.inf)
+        if job.has_had_keep:
+            return job.sealed + 1
+        if keep_s > machine.clock + LAST_READS_S:
+            return 1
+        since = machine.clock + machine.stood_still + LAST_READS_S - keep_s
+        return min((n for n, at in self.samples.get(job.id, ()) if at > since), default=job.sealed + 1)
 
 
 def survey(path: Path) -> Contents:
@@ -87,9 +101,14 @@ def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes], blocks
 
 
 def _note_seals(contents: Contents, page: HistoryPage) -> None:
+    firsts: dict[int, bytes] = {}
     for record in page.records:
         if records.is_seal(record.key):
-            rounds = contents.seals.setdefault(records.job_of(record.key) or 0, bytearray())
+            firsts.setdefault(job_id := records.job_of(record.key) or 0, record.body)
+            rounds = contents.seals.setdefault(job_id, bytearray())
             number = records.round_of(record) or 0
             rounds.extend(bytes(max(0, number + 1 - len(rounds))))
             rounds[number] = 1
+    for job_id, body in firsts.items():
+        seal = records.seal_decoder.decode(body)
+        contents.samples.setdefault(job_id, []).append((seal.round, seal.started + seal.elapsed))

@@ -151,7 +151,7 @@ class Job(Struct, array_like=True):
     has_kept_inputs: bool = False  # in any round
     spool: Spool = field(default_factory=Spool)  # the inputs behind `queue`, which are on disk
     timeouts: tuple[tuple[float, bytes], ...] = ()  # of runs whose drivers left early, the soonest first
-    has_had_keep: bool = False  # at any change since format 7, so that some of its seals may have expired
+    has_had_keep: bool = False  # other than its present one, since format 7
     former_lifetimes: Lifetimes = Lifetimes()
     last_settled_unopened: int = 0  # as a withdrawn input can
     stretches: tuple[Stretch, ...] = ()

@@ -17,7 +17,7 @@ def guess(job: Job, clock: float, version: int) -> float:
 
 def note_change(job: Job, spec: JobSpec) -> None:
     """The job is about to take this definition. Its unsealed rounds keep their own."""
-    job.has_had_keep |= job.spec.keep is not None
+    job.has_had_keep |= job.spec.keep not in (None, spec.keep)
     if _own(spec) != _own(job.spec):
         last = max(job.opened, job.sealed + len(job.early))
         job.former_lifetimes = Lifetimes(last, *_longest(job, job.spec))
