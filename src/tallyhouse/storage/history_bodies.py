@@ -10,7 +10,7 @@ from typing import NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from tallyhouse.storage.folder import DiskFolder
-from tallyhouse.storage.history_database import Database, batches
+from tallyhouse.storage.history_database import Damaged, Database, batches
 from tallyhouse.storage.record import is_damage
 from tallyhouse.wire.history import Row
 
@@ -82,15 +82,17 @@ class Bodies:
         self._unwritten, self._ends = {}, {}
 
     def read(self, place: Place) -> bytes | None:
-        """None if it is damaged or gone."""
+        """None if it is wrong or gone. A disk's error may pass, so it has the whole history set aside."""
         if place.file in self._unwritten:
             return self._unwritten[place.file].get(place.offset)
         try:
             body = self._folder.read(_name(place.file), place.offset, place.size)
+        except FileNotFoundError:
+            return None
         except OSError as error:
             if not is_damage(error):
                 raise
-            return None
+            raise Damaged(f"a large body cannot be read: {error.strerror}") from error
         return body if xxh3_64_intdigest(body) == place.checksum else None
 
     def remove(self, files: list[int]) -> None:
