@@ -27,9 +27,11 @@ class Scrubber:
     def step(self, snapshot_index: int) -> None:
         """Raises DamageError."""
         self._owed_bytes = max(0, self._owed_bytes - PIECE_BYTES)
-        if self._owed_bytes:
+        needed, names = self._log_files.segments_after(snapshot_index), self._folder.names()
+        if missing := [each for each in needed if each.name not in names and not each.spoiled]:
+            self._left, self._offset = deque(reversed(missing)), 0  # writes fail until the last is spoiled
+        elif self._owed_bytes:
             return
-        needed = self._log_files.segments_after(snapshot_index)
         while self._left and self._left[0] not in needed:
             self._next_segment()
         name = self._left[0].name if self._left else snapshot_file.NAME
