@@ -106,11 +106,16 @@ def test_followers_that_differ_take_the_leaders_state_and_keep_it_through_a_rest
 def test_until_it_is_mended_it_says_so_answers_nothing_and_keeps_its_history():
     with graded_story() as story:
         odd = followers(story)[0]
-        with patch("tallyhouse.consensus.transfer.Outgoing.chunks", lambda *_: []):
+        with (
+            patch("tallyhouse.consensus.transfer.Outgoing.chunks", lambda *_: []),
+            patch("tallyhouse.replica.service.log") as log,
+        ):
             renumber(machine_of(odd))
             story.seal("cat")
             story.world.clock.run(3)
             assert "differs from its leader's" in alarm_of(story, odd)
+            [logged] = log.exception.call_args_list
+            assert "differs from its leader's" in logged.args[0] % logged.args[1:]
             for call in ReadSeals(job=1, after=0, limit=1), Lookup(ANN, 1000):
                 with pytest.raises(NotLeader, match="differs"):
                     story.ask(odd, call)
