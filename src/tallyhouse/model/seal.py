@@ -178,7 +178,8 @@ class Trail(Struct, array_like=True):
     times: bytes = b""  # for each seat, in 32 bits: 1 more than the milliseconds to its last answer, or 0
     labels: dict[str, bytes] = {}  # of the seats that were not fresh at the seal
     errors: dict[int, str] = {}  # by seat
-    attempts: list[bytes] = []  # item n has the seats that were offered more than n + 1 times
+    # Item n has the seats that were offered more than n + 1 times, or n if they are waiting or unoffered.
+    attempts: list[bytes] = []
     failures: list[tuple[int, int, int]] = []  # each failed seat, with a worker that failed it and the code
 
 

@@ -368,6 +368,7 @@ class SeatLog(Struct, array_like=True, gc=False):
     awaited: list[tuple[float, bool, bytes]] = []  # since when, and whether their connections had closed
     started: bytes = b""
     excused: bytes = b""
+    offers: list[bytes] = []  # item n has the seats that had more than n offers before their latest
     unshared: bytes = b""  # redealt seats whose earlier workers had all let them go
 
 

@@ -32,7 +32,9 @@ def record(rounds: dict[int, Round], entry: Entry) -> None:
             round_.trail = replace(trail, times=bytes(times))
     for key, news in entry.trails.items():
         trail = rounds[key].trail or _NO_TRAIL
-        rounds[key].trail = replace(trail, labels=news.labels, errors=news.errors | trail.errors)
+        rounds[key].trail = replace(
+            trail, labels=news.labels, attempts=news.attempts, errors=news.errors | trail.errors
+        )
 
 
 def at_seal(round_: Round, sheet: _sheet.RoundResults) -> Trail:
@@ -44,7 +46,9 @@ def at_seal(round_: Round, sheet: _sheet.RoundResults) -> Trail:
             failures.append(_first_failure((seat, worker, code), sheet.others))
     errors = {seat: text for seat, text in trail.errors.items() if failed >> seat & 1}
     round_.trail = None
-    return replace(trail, attempts=round_.seat_log.numbers, errors=errors, failures=failures)
+    return replace(
+        trail, attempts=trail.attempts or round_.seat_log.numbers, errors=errors, failures=failures
+    )
 
 
 def _first_failure(cell: tuple[int, int, int], others: Mapping[tuple[int, int], int]) -> tuple[int, int, int]:

@@ -72,6 +72,7 @@ class Attempts:
         self._seats, self._allowed = seats, allowed
         self._numbers = Counts([])  # of the current attempt
         self._retries = Counts([])  # the earlier attempts that count
+        self._offers = Counts([])  # the earlier offers that may have reached a worker, whatever they cost
 
     def widen(self, seats: Bitmap) -> None:
         self.unsent |= seats & ~self._seats
@@ -80,6 +81,7 @@ class Attempts:
     def restore(self, log: SeatLog) -> None:
         self._numbers = Counts(list(map(unpack, log.numbers)))
         self._retries = Counts(list(map(unpack, log.retries)))
+        self._offers = Counts(list(map(unpack, log.offers or log.numbers)))  # format 6 has only those
         self.unsent, self.redealt = unpack(log.unsent), unpack(log.redealt) | self.retried
         self.sent = bitmaps.union(map(unpack, log.zones.values())) & ~unpack(log.outdated)
         self.reached, self.dropped = unpack(log.reached), unpack(log.dropped)
@@ -93,6 +95,7 @@ class Attempts:
             unsent=pack(self.unsent),
             version=version,
             numbers=list(map(pack, self._numbers.layers)),
+            offers=list(map(pack, self._offers.layers)),
             outdated=pack(bitmaps.union(zones.values()) & ~self.sent),
             redealt=pack(self.redealt),
             reached=pack(self.reached),
@@ -104,6 +107,7 @@ class Attempts:
         )
 
     def deal(self, seats: Bitmap) -> None:
+        self._offers.add_one(seats & self._latest_offers & ~self._offers.at_least(LAST_ATTEMPT, seats))
         if ended := seats & self.reached:
             self._numbers.add_one(ended)
             self._retries.add_one(ended & ~(self._free | self.moving))
@@ -176,6 +180,16 @@ class Attempts:
             self.unsent,
             self.started,
         )
+
+    def offers(self, queued: Bitmap) -> Counts:
+        """How many workers each seat has been offered to. One at a lost gateway counts as having been."""
+        counts = Counts(self._offers.layers.copy())
+        counts.add_one(self._latest_offers & (self.sent | ~queued))
+        return counts
+
+    @property
+    def _latest_offers(self) -> Bitmap:
+        return self._seats & (self.sent | ~self.unsent)
 
     def still_current(self, progress: list[Progress]) -> Bitmap:
         """The seats that one gateway sent out in the attempts that they are now in."""
