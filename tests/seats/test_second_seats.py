@@ -146,7 +146,7 @@ def test_a_seat_of_one_attempt_that_is_given_up_after_it_started_is_never_run_ag
     assert (second.tasks, [seal.fresh for seal in bench.seals]) == ([], [0])
 
 
-def test_a_worker_that_is_given_its_own_failed_seat_again_is_told_the_same():
+def test_a_worker_is_not_given_its_own_failed_seat_again():
     """With a short deadline, its new gateway does not wait to hear that it has had a seat."""
     bench = Bench(fanout=1, deadline=2, version="*")
     bench.job(2, fanout=1)
@@ -161,7 +161,7 @@ def test_a_worker_that_is_given_its_own_failed_seat_again_is_told_the_same():
     bench.run(0.1)
     bench.nodes["c"].recover()
     bench.run(0.3)
-    assert [task.outcome for task in mover.tasks] == [Code.HANDLER_ERROR] * 2
+    assert [task.outcome for task in mover.tasks] == [Code.HANDLER_ERROR]
     busy.work_s = 0
     bench.run(0.3)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 1}] * 2

@@ -78,6 +78,17 @@ class RollCall:
                 table.ask_for_holders(session.number)
                 session.next_update.fills.append(FillSeats(open_round.round.key, names_holders=True))
 
+    def bar_failers(self, open_round: OpenRound) -> None:
+        """Tell gateways where failed seats wait. One that a worker ran again would get its old outcome."""
+        key, table = open_round.round.key, open_round.seats
+        for session in self._sessions if table.failed & table.queued else ():
+            share = table.shares.get(session.number)
+            if share and share.queued & table.failed and share.told_failures < table.failure_count:
+                share.told_failures = table.failure_count
+                table.introduce(session.number, 0)
+                failers = _answerers(key, self._machine.sheets[key], self.new_runs, least=FIRST_CODE)
+                session.next_update.fills.append(FillSeats(key, answered=np.unique(failers).tobytes()))
+
     def readmit(self, open_round: OpenRound) -> None:
         """The workers whose seats were recalled: see moves.py."""
         table = open_round.seats
@@ -139,15 +150,15 @@ def whole_table(seating: Seating) -> SeatTable:
     return seating.seats if isinstance(seating, OpenRound) else seating.seats.whole
 
 
-def _answerers(key: int, results: RoundResults, new_runs: bytes) -> Column:
+def _answerers(key: int, results: RoundResults, new_runs: bytes, least: int = 1) -> Column:
     """The workers with a receipt or a failure. One that was refused as a seat's second has neither."""
     cells = np.frombuffer(results.cells, SEAT_OUTCOME)
-    others = [worker for (_, worker), outcome in results.others.items() if outcome <= LAST_FAILURE]
-    found = [cells["worker"][(cells["outcome"] != 0) & (cells["outcome"] <= LAST_FAILURE)]]
+    others = [worker for (_, worker), outcome in results.others.items() if least <= outcome <= LAST_FAILURE]
+    found = [cells["worker"][(cells["outcome"] >= least) & (cells["outcome"] <= LAST_FAILURE)]]
     at = 0
     while at < len(new_runs):
         origin, outcome, blob_bytes, count, _ = RUN.unpack_from(new_runs, at)
-        if origin == key and outcome <= LAST_FAILURE:
+        if origin == key and least <= outcome <= LAST_FAILURE:
             found.append(np.ndarray(count, "<u8", new_runs, at + RUN.size, (ROW.size,)))
         at += RUN.size + count * ROW.size + blob_bytes
     return np.concatenate([*found, np.array(others, "u8")])

@@ -82,6 +82,7 @@ class SeatTable:
         self.attempts = Attempts(self.seats, attempts)
         self.fresh = self.failed = self.failed_for_good = self.refused_for_size = 0
         self.failures: dict[int, Bitmap] = {}  # each failed seat under its first code, or one for its size
+        self.failure_count = 0
         self.waits = Waits(patience)
         self.wants_holders = False  # by name, for roll_call.py
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
@@ -148,6 +149,7 @@ class SeatTable:
                 self.refused_for_size |= moved
             self.failures[outcome] = self.failures.get(outcome, 0) | seats & ~self.failed | moved
             self.failed |= seats
+            self.failure_count += seats.bit_count()
             if outcome in FINAL_FAILURES:
                 self.failed_for_good |= seats
 
