@@ -124,6 +124,13 @@ class Session:
         """For how long it has owed a report."""
         return max(0.0, clock - self.heard - self.leeway_s)
 
+    def is_adrift(self, report: Report, clock: float) -> bool:
+        """Whether it takes no workers and gets no updates, so that its seats can only wait there in vain."""
+        if report.open_for is not None or report.session != self.id or report.results or not self.unread:
+            return False
+        serial, sent_at = self.unread[0]
+        return report.applied < serial and sent_at < min(clock, report.caught_up_at) - DEAF_S
+
     def stand_by(self) -> None:
         self.is_bystander, self.was_bystander, self.updated_at = True, True, -math.inf
 

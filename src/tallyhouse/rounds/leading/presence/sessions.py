@@ -6,7 +6,8 @@ silent for so long that its workers have left it. Its seats are then awaited (se
 A starved gateway can keep its workers through longer gaps between its reports, so it says that it is slow.
 
 A gateway is **deaf** while it misses the leader's updates or its workers' frames. What it then says of its
-workers may be its own trouble, so they are awaited as if it had been lost.
+workers may be its own trouble, so they are awaited as if it had been lost. Once it has also sent them away,
+it is lost.
 """
 
 import bisect
@@ -157,7 +158,7 @@ class Sessions:
 
     def hear(self, session: Session, report: Report, clock: float) -> bool:
         """Returns whether this is the session's next report. One that cannot go on is replaced."""
-        if session.lost:
+        if session.lost and not session.is_adrift(report, clock):
             if session.silent_s(clock) < MOST_PATIENCE_S:  # it was only slow, as others may be
                 self._patience = min(MOST_PATIENCE_S, max(self._patience, 1.5 * session.silent_s(clock)))
             self.attach([session.name], clock)
@@ -200,6 +201,8 @@ class Sessions:
             )
             self._rounds.hear(session.number, report.rounds, clock, witness)
         self._rounds.hear_retries(report.retrying)
+        if session.is_adrift(report, clock):
+            self._end(session, clock)
         return True
 
     def brief(self, updates: list[tuple[Name, Update]]) -> None:

@@ -1,0 +1,29 @@
+"""A gateway that is heard, but cannot hear, keeps no seat."""
+
+from tests.seats.bench import TICK_S, Bench
+from tests.seats.test_roll_call import move, outcome
+
+
+def test_its_seats_are_dealt_again_a_grace_after_it_has_sent_its_workers_away():
+    bench = Bench(deadline=6)
+    stranded, *_ = bench.hire("abc", work_s=0)
+    deaf, held = bench.nodes["a"], []
+    deaf.freeze()
+    bench.submit()
+    deaf.recover()
+    for tick in range(round(5 / TICK_S)):
+        held += deaf.updates
+        deaf.updates.clear()
+        if tick == round(1 / TICK_S):
+            deaf.gateway.connections.shut = "it reaches no leader"
+            deaf.gateway.connections.move(stranded.connection, [], bench.now)
+            move(stranded, "b")
+        bench.run(TICK_S)
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+    deaf.updates.extendleft(reversed(held))
+    deaf.gateway.connections.shut = ""
+    stranded.hang_up()
+    stranded.connect("a")
+    bench.run(1)
+    bench.submit()
+    assert outcome(bench) == [("complete", {"fresh": 3})] * 2
