@@ -1,4 +1,4 @@
-"""A gateway that is heard, but cannot hear, keeps no seat."""
+"""Gateways that run, and get nothing from their leader."""
 
 from tests.seats.bench import TICK_S, Bench
 from tests.seats.test_roll_call import move, outcome
@@ -27,3 +27,18 @@ def test_its_seats_are_dealt_again_a_grace_after_it_has_sent_its_workers_away():
     bench.run(1)
     bench.submit()
     assert outcome(bench) == [("complete", {"fresh": 3})] * 2
+
+
+def test_a_new_leader_waits_for_a_running_nodes_gateway_to_link():
+    bench = Bench(deadline=2)
+    bench.surroundings.members = "abc"
+    bench.hire("abc", work_s=0)
+    bench.nodes["c"].lag()
+    bench.shards[1].detach((0, "c"), bench.now)
+    bench.elect()
+    bench.submit()
+    bench.run(1)
+    bench.shards[1].attach((0, "c"), bench.now)
+    bench.nodes["c"].recover()
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 3})]

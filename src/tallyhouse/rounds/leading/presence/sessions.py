@@ -319,7 +319,8 @@ class Sessions:
             or any(s.was_lost and not s.has_told_all for s in owing),
             taking_over=self.takeover_ends is not None,
             has_bystanders=any(session.was_bystander for session in sessions),
-            is_split=greeted < self.splits.split_at + LONGEST_GRACE_S,
+            is_split=greeted < self.splits.split_at + LONGEST_GRACE_S
+            or (self._succession.may_lack_gateways(clock) and self.splits.has_unlinked(self._named)),
             hearing=self.hearing,
             is_briefed=self._succession.is_briefed,
             orphaned_at=self._succession.lost_at,

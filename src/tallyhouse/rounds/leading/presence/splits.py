@@ -2,16 +2,21 @@
 
 model/hearsay.py has the signs of that. While they may, and for a grace afterwards, the leader
 expects more workers than it can see.
+
+A starved gateway can keep its workers from a new leader too, by being slow to link to it.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from tallyhouse.model.hearsay import Hearsay, may_have_leader
-from tallyhouse.rounds.leading.presence.gateways import Session
+from tallyhouse.rounds.leading.presence.gateways import Name, Session
 from tallyhouse.rounds.leading.presence.outlook import LAG_S
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import LEAD_SILENT_S
+
+USUAL_GATEWAYS = 2  # on a node, which starts more only when they are crowded
 
 
 class Splits:
@@ -27,6 +32,13 @@ class Splits:
     def serving(self, clock: float) -> dict[str, float]:
         """Gateways take this for news, so a leader that has just thawed names none."""
         return self._serving if clock < self._judged_at + LAG_S else {}
+
+    def has_unlinked(self, linked: Iterable[Name]) -> bool:
+        """Whether a node that is running lacks a gateway among these."""
+        counts, surroundings = Counter(node for _, node in linked), self._surroundings
+        usual = min(USUAL_GATEWAYS, max(counts.values(), default=1))
+        lacking = (node for node in surroundings.members if counts[node] < usual)
+        return any(surroundings.silent_s(node) <= LEAD_SILENT_S for node in lacking)
 
     def judge(self, sessions: Iterable[Session], clock: float) -> None:
         """`sessions` are those that are not lost."""

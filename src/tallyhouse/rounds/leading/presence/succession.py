@@ -46,6 +46,10 @@ class Succession:
         self.is_seamless |= briefing.heard_until > self.led_at - FREEZE_S
         return True
 
+    def may_lack_gateways(self, clock: float) -> bool:
+        """That the last leader had, and that have had too little time to link to this one."""
+        return not self._is_settled and clock < self.led_at + LONGEST_GRACE_S
+
     def settle(self, sessions: Iterable[Session], horizon: float, clock: float) -> bool:
         """Returns whether it has just found that no gateway was lost with the last leader."""
         last = self._last
