@@ -6,7 +6,7 @@ import pytest
 
 from tallyhouse.aggregates import Stats, coerce
 from tallyhouse.gateway.seating import supply
-from tallyhouse.rounds.leading import tending
+from tallyhouse.rounds.leading import relooks
 from tallyhouse.rounds.leading.closing.allowance import STEP_S
 from tests.seats.bench import TICK_S, Bench, counts
 from tests.seats.test_many_rounds import LONGEST_STEP_S, TimedBench
@@ -149,7 +149,7 @@ def test_an_old_count_of_a_wide_panel_takes_no_seat_out_of_the_base(monkeypatch,
 
 
 def test_a_death_under_a_backlog_of_wide_panels_is_made_good_in_every_round(monkeypatch):
-    monkeypatch.setattr(tending, "RELOOK_TAG_ROUNDS", 640)  # as if there were twenty times the rounds
+    monkeypatch.setattr(relooks, "RELOOK_TAG_ROUNDS", 640)  # as if there were twenty times the rounds
     tags = TAGS[:16]
     bench = Bench(fanout=0, panel=dict.fromkeys(tags, 1), floor=1.0, deadline=6)
     [doomed, *_] = [bench.hire("a", work_s=0, tags=[tag])[0] for tag in tags]

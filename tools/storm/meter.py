@@ -169,9 +169,10 @@ def install_in_node():
 def _follow_rounds():
     from tallyhouse.gateway.seating.dispatch import Dispatch
     from tallyhouse.rounds.leading.open_rounds import OpenRounds
+    from tallyhouse.rounds.leading.relooks import Relooks
     from tallyhouse.rounds.leading.tending import Tending
 
-    give, settle, follow, draft = Dispatch._note_offer, OpenRounds._settle, Tending._follow, Tending._draft
+    give, settle, follow, draft = Dispatch._note_offer, OpenRounds._settle, Relooks.follow, Tending._draft
     counts, doubted_at = defaultdict(list), {}
 
     def note_offer(self, round_, workers, now):
@@ -197,7 +198,7 @@ def _follow_rounds():
         draft(self, open_round, labels, entry, *rest)
 
     Dispatch._note_offer, OpenRounds._settle = note_offer, count_fresh
-    Tending._follow, Tending._draft = note_doubt, note_quorum
+    Relooks.follow, Tending._draft = note_doubt, note_quorum
 
 
 def _describe_fleet(gateway, now):

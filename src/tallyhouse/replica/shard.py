@@ -114,6 +114,7 @@ class ShardApp(App):
             self._silent_s,
             wall_time=time.time,
             on_error=RoundErrors().note,
+            age_s=lambda clock: self.service.clock.read(monotonic()) - clock,
         )
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()

@@ -27,6 +27,7 @@ class Surroundings:
     members: Collection[str] = ()  # the names of all its nodes
     groups: Sequence[Sequence[str]] = ()  # the replicas' nodes, of the catalog and of each shard
     wall_time: Callable[[], float] = lambda: 0.0
+    age_s: Callable[[float], float] = lambda clock: 0.0  # of a reading of the shard's clock
     place: tuple[int, int] = (0, 1)  # this shard's index, and the number of shards
     # Overload control keeps these here, and followers copy their leader's, so they outlast an election.
     start_rate: float = math.inf
@@ -34,6 +35,10 @@ class Surroundings:
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
     marks: NameMarks = field(default_factory=NameMarks)
     on_error: Callable[[int, Exception], None] = _fail  # in a look at the round with this key
+
+    def wall_time_at(self, clock: float) -> float:
+        """The process may have stalled since the shard's clock read that."""
+        return self.wall_time() - self.age_s(clock)
 
     @property
     def is_overloaded(self) -> bool:

@@ -91,7 +91,7 @@ class FullRounds:
             if quiet.bundle is not bundle:
                 bundle, kind = quiet.bundle, (round_.key >> 32, id(round_.spec), round_.version)
                 if kind not in self._stencils:
-                    self._stencils[kind] = self._stencil(quiet)
+                    self._stencils[kind] = self._stencil(quiet, clock)
                 alike = found[self._stencils[kind] if clock < bundle.due else None]
             may_settle = (round_.asked.key is not None and round_.spec.late != "carry") or round_.may_settle
             (alike if may_settle and not (quiet.failures or round_.stopped_with) else found[None]).append(
@@ -150,9 +150,9 @@ class FullRounds:
             entry.runs[slice(*self._spans.get(round_.key, (0, 0)))],
         )
         pieces = combine(draft, _no_errors(), self._machine, entry, runs, None, self._marks)
-        sealing.add_seal(_finish(pieces), round_, entry, self._surroundings.wall_time())
+        sealing.add_seal(_finish(pieces), round_, entry, self._surroundings.wall_time_at(entry.clock))
 
-    def _stencil(self, quiet: QuietRound) -> Stencil | None:
+    def _stencil(self, quiet: QuietRound, clock: float) -> Stencil | None:
         """None if such a round does not close before its deadline, or its result is always large."""
         if quiet.round.spec.aggregate.footprint.fixed_bytes > head_starts.WORTH_BYTES // SMALL_SHARE:
             return None
@@ -166,7 +166,7 @@ class FullRounds:
             replace(
                 draft,
                 skipped=0,
-                sealed_at=self._surroundings.wall_time(),
+                sealed_at=self._surroundings.wall_time_at(clock),
                 aggregate_hash=round_.spec.aggregate.digest,
             )
         )
