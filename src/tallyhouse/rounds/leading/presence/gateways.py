@@ -72,6 +72,7 @@ class Session:
     recovered: list[int] = field(default_factory=list)
     has_stake_until: float = -math.inf  # it has lately had seats
     late_jobs: dict[int, float] = field(default_factory=dict)  # whose late work waits there: until when
+    holds_late: frozenset[int] = frozenset()  # `Report.late_jobs`
     opened_seen: int = 0  # of the next update's openings, that are of no such job
     is_bystander: bool = False  # see bystanders.py
     was_bystander: bool = False  # as far as it knew, when it was last heard
@@ -150,12 +151,13 @@ class Session:
         )
         if is_urgent or update.refused or update.recalls or update.noted or update.claims is not None:
             return True
+        has_late = bool(self.late_jobs or self.holds_late)
         if not self.is_bystander:
-            return clock < self.has_stake_until or bool(self.late_jobs) or clock >= self.updated_at + NEWS_S
-        if not self.late_jobs:
+            return clock < self.has_stake_until or has_late or clock >= self.updated_at + NEWS_S
+        if not has_late:
             return False
         opened, self.opened_seen = update.opened[self.opened_seen :], len(update.opened)
-        return bool(update.ended) or not self.late_jobs.keys().isdisjoint(map(job_of, opened))
+        return bool(update.ended) or not self.holds_late.union(self.late_jobs).isdisjoint(map(job_of, opened))
 
     def take_update(self, clock: float) -> Update:
         if self.next_update.fills:
@@ -182,6 +184,8 @@ class Session:
             self.deaf_at = self.cut_off_at = clock
         self.deafness = min(clock, report.deaf_at), report.deaf_to
         self.silent_since = min(clock, report.silent_since)
+        if report.late_jobs is not None:
+            self.holds_late = frozenset(report.late_jobs)
         if self.late_jobs:
             self.late_jobs = {job: until for job, until in self.late_jobs.items() if clock < until}
         if report.results and len(report.results) < MANY_RESULTS * RESULT.itemsize and not report.rounds:

@@ -27,6 +27,7 @@ from tallyhouse.rounds.leading.presence.splits import Splits
 from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.rounds.leading.seating.seat_table import Witness
 from tallyhouse.rounds.leading.surroundings import Surroundings
+from tallyhouse.rounds.replicated.state import Round
 from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, awaits_by_name, grace_s
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
@@ -38,6 +39,7 @@ from tallyhouse.wire.mesh import (
     Report,
     Survivors,
     Update,
+    job_of,
 )
 
 TAKEOVER_S = 0.12  # how long a new leader waits for gateways to report the seats of open rounds,
@@ -50,6 +52,7 @@ CLOSING_S = 0.1  # at most, from a gateway's death until its link closes
 DEAF_STALL_S = 0.35  # of a leader that is frozen or has no majority, in which gateways may turn workers away
 MOST_GAP_S = 0.3  # that is remembered of one silence
 FORGET_RATE = 0.02  # seconds of extra patience lost each second
+LATE_WORK_S = 0.5  # from its start, for which a round awaits late work that was waiting at gateways
 ROLLS_S = 5.0  # past a round's deadline, for which gateways go on naming their workers
 PROMPT_S = 0.1  # a gateway that has been silent for longer is dealt seats only if others have no room
 # A gateway that has lately lagged by more than both of these is dealt fewer seats, and none at twice as much.
@@ -271,6 +274,12 @@ class Sessions:
     def expects_results(self, due: float, clock: float) -> bool:
         """An overdue round waits a little for a new leader to hear of the results that gateways hold."""
         return due <= clock and self._may_hold_up(due, clock)
+
+    def expects_late_work(self, round_: Round, clock: float) -> bool:
+        """Promise 5: work that was told to wait joins the next round, however quick that is."""
+        if clock >= min(round_.due, round_.started + LATE_WORK_S) or not round_.carries:
+            return False
+        return any(job_of(round_.key) in session.holds_late for session in self)
 
     def judge(self, read_until: float, clock: float) -> None:
         """Give up the gateways that are lost, and bring `outlook` up to date.
