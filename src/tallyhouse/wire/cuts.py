@@ -45,6 +45,11 @@ def with_cut(cuts: Cuts, term: int, seq: int, origin: Origin | None = None) -> C
     )
 
 
+def follows_a_recovery(cuts: Cuts) -> bool:
+    """Whether the last leader was the first since one, or the second."""
+    return any(map(_starts_an_epoch, cuts[-2:]))
+
+
 def is_behind(cuts: Cuts, others: Cuts) -> bool:
     return cuts[-1].term < others[-1].term
 

@@ -3,20 +3,23 @@
 Gateways close when they reach no leader, and each says how long it has taken workers without a break. That
 covers restarts and long losses of majority alike. Nodes that restart one after another make no outage, so a
 leader keeps the last time at which it knew that most were open. Gateways carry that over to the next leader.
+
+One that a forced recovery ends lasts until workers have had the time to find the nodes that are left.
 """
 
 import math
 from collections.abc import Iterable
 
 from tallyhouse.rounds.leading.presence.gateways import Session
-from tallyhouse.timers import LONGEST_GRACE_S
+from tallyhouse.timers import LONGEST_GRACE_S, SEARCH_S
 from tallyhouse.wire.mesh import Service
 
 FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are not returning from an outage
 
 
 class Outages:
-    def __init__(self, is_founding: bool) -> None:
+    def __init__(self, is_founding: bool, is_recovered: bool = False) -> None:
+        self._search_s = SEARCH_S if is_recovered else 0.0
         self.service = Service()
         self._is_founding = is_founding
         self._founded_by = -math.inf
@@ -36,7 +39,9 @@ class Outages:
             return math.inf
         times, most = sorted(opened.values()), nodes // 2
         if len(times) <= most:
-            return -math.inf if self._is_founding else max(times[-1], lost_at) + LONGEST_GRACE_S
+            return (
+                -math.inf if self._is_founding else max(times[-1] + self._search_s, lost_at) + LONGEST_GRACE_S
+            )
         since, (open_at, resumed_at) = times[most], self.service
         if self._is_founding:
             self._is_founding, self._founded_by, open_at = False, since + FOUNDING_S, since
@@ -45,6 +50,6 @@ class Outages:
         if since > open_at:
             if not all(session.reports for session in sessions):  # the rest may have been open all along
                 return since + LONGEST_GRACE_S
-            resumed_at = since
+            resumed_at = since + self._search_s
         self.service = Service(max(open_at, horizon), resumed_at)
         return resumed_at + LONGEST_GRACE_S

@@ -77,7 +77,7 @@ class Sessions:
         led_at = -math.inf if is_founding else clock
         self._succession = Succession(term, rounds.logged_term, self.hearing, led_at)
         self._missing = Missing(self, self._succession)
-        self.outages = Outages(is_founding)
+        self.outages = Outages(is_founding, rounds.follow_a_recovery)
         self.splits = Splits(surroundings)
         self.bystanders = Bystanders(rounds, clock)
         self._term, self._rounds, self._surroundings = term, rounds, surroundings
