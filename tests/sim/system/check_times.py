@@ -94,7 +94,7 @@ def _closes_when_it_can(seen, plan, seal):
     spec, round_ = plan.spec, (seal.job_id, seal.round)
     told = {work: outcomes[0] for work, outcomes in seen.outcomes.items() if work[:2] == round_}
     receipts = sorted((at, work) for work, (at, outcome) in told.items() if outcome == seal.round)
-    final = {work.seat: at for work, (at, outcome) in told.items() if outcome in (seal.round, "abstained")}
+    final = _abstained_at(seen.assignments.get(round_, []), told) | {work.seat: at for at, work in receipts}
     most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
     for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") else ():
         votes = [seen.sent[work].value for _, work in receipts[:count]]
@@ -109,6 +109,14 @@ def _closes_when_it_can(seen, plan, seal):
         ready = min(ready, max(stop.end, seen.started_at(seal)))
     if seen.sealed_at(seal) > ready + PROMPT_S and seen.calm(ready, ready + PROMPT_S):
         yield f"a round stayed open: it could close at {ready:.3f}; {story.of_seal(seen, seal)}"
+
+
+def _abstained_at(tasks, told):
+    """By seat with an abstention: when every worker that was given it had its outcome."""
+    final = {work.seat: at for work, (at, outcome) in told.items() if outcome == "abstained"}
+    for work in [task.work for task in tasks if task.work.seat in final]:
+        final[work.seat] = max(final[work.seat], told.get(work, [math.inf])[0])
+    return final
 
 
 def _schedule(seen, plan, before, seal):
