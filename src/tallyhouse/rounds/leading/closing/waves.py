@@ -13,6 +13,7 @@ from tallyhouse.rounds.leading.closing import sealing
 from tallyhouse.rounds.leading.closing.allowance import Allowance
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.seating.labels import Labels
+from tallyhouse.rounds.leading.seating.offers import Offers
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.sheets import gathering
@@ -29,12 +30,13 @@ def why_close(
     forfeited: Bitmap,
     entry: Entry,
     allowance: Allowance,
+    offers: Offers,
 ) -> ClosedBy | None:
     """Before its deadline. If it does not close, the entry may give it another wave."""
     round_, key = open_round.round, open_round.round.key
     if labels.owed & ~forfeited or key in entry.widened:
         return None
-    if labels.fresh.bit_count() >= round_.spec.floor_count:
+    if has_floor := labels.fresh.bit_count() >= round_.spec.floor_count:
         if open_round.judging is None or open_round.judging[0] != labels.fresh:
             open_round.judging = labels.fresh, _judge(round_, machine.sheets[key].accepted_runs, entry.runs)
         is_sure = allowance.advance(job_of(key), open_round.judging[1])
@@ -44,7 +46,8 @@ def why_close(
         open_round.judging = None
         if is_sure:
             return "decided"
-    if round_.next_fanout == round_.spec.fanout or labels.unoffered:  # no worker could take a further seat
+    lacks_workers = labels.unoffered or not (has_floor or offers.may_have_worker(open_round, labels))
+    if round_.next_fanout == round_.spec.fanout or lacks_workers:
         return sealing.why_close(open_round, labels, forfeited, entry.clock, is_decided=True)
     entry.widened.append(key)
     open_round.seats.widen(round_.next_fanout)

@@ -136,6 +136,10 @@ class Offers:
         spare = self.roll_call.spare(open_round, labels)
         return bitmaps.lowest(unmet, max(spare, self._unseated(open_round).absentees))
 
+    def may_have_worker(self, open_round: Seating, labels: Labels) -> bool:
+        """For a further seat, now or once it is back."""
+        return any(self._unseated(open_round)) or self.roll_call.spare(open_round, labels) > 0
+
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
 
