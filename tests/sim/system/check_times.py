@@ -7,6 +7,7 @@ from itertools import product
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import Fleet
+from tests.sim.system.fleet import ANY_VERSION
 from tests.sim.system.sealed_round import (
     ELECTION_S,
     LIVE_S,
@@ -184,8 +185,8 @@ def _awaiting_workers(seen, fleet, plan, number):
     upsets = [span for t in seen.trouble if t.harm != "replica" for span in unsettled_by(t, 0.0)]
     losses = [(start, end + grace_s, "awaited") for start, end in upsets]
     losses += [(at, at + grace_s, "awaited") for at in seen.elections]  # it cannot tell whom those hide
-    for version, (tag, fanout) in _needs(seen, plan):
-        workers = fleet.matching(plan, version, tag)
+    for _, (tag, fanout) in _needs(seen, plan):
+        workers = fleet.matching(plan, plan.spec.version or ANY_VERSION, tag)
         reasons += intervals.where(
             lambda states, n=fanout: "awaited" in states and states.count("able") < share(plan.spec.floor, n),
             losses + [span for worker in workers for span in fleet.presence(worker, plan)],

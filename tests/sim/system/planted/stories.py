@@ -91,7 +91,7 @@ CHURN = PANEL.but(
 )
 # Far more inputs wait than the fleet could answer within one deadline.
 BACKLOG = Story(
-    WORKLOADS["whole"]._replace(**PLAIN | {"relays": (1,), "fault_gaps_s": (2.0,)}),
+    WORKLOADS["whole"]._replace(**PLAIN | {"relays": (1,), "fault_gaps_s": (2.0,), "slow_minority": 1e-9}),
     ("relay_freeze",),
 ).but(workers=(3,), slots=(1,), backlog=50, deadlines_s=(9.0,), faults_s=1.0, kinds=("sum",))
 SPLIT = Story(WORKLOADS["split"]._replace(**PLAIN), ("split",))
