@@ -11,7 +11,7 @@ round `partial`. It leaves only with a **witness**:
   since. The worker may have moved to one that lags.
 - One that no worker holds: Every gateway has named the workers that could take it, in a **roll call**. The
   roll includes those that are still awaited. Each must have a receipt or a failure in the round, have given
-  its seat up, or be owed one.
+  its seat up, or be named as the holder of one.
 - One of a lost node's worker: That worker must have had to leave the node, which it need not in a split.
 
 `tests/seats` joins the real leader, gateways and workers on a made-up clock, and prints a trace when a test
