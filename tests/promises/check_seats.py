@@ -44,16 +44,6 @@ class SealedRound:
             if any(self.record.results.get((w, *self.who, seat), [0, 0])[1] in BAD for w in holders)
         }
 
-    def refused_as_second(self):
-        """Open seats whose workers were told that they had counted in this round already."""
-        return {
-            seat
-            for seat in self.holders.keys() - self.fresh
-            for worker in self.holders[seat]
-            for *_, reason in self.record.outcomes.get((worker, *self.who, seat), ())
-            if reason == "second_seat"
-        }
-
     def surely_held(self):
         """Open seats whose tasks had reached workers that the cluster had no ground to give up."""
         return {
@@ -191,9 +181,7 @@ def seats_are_true(record):
             or it.may_have_outrun_a_grace(),
             "unoffered beside a worker that could take it": not seal.unoffered
             or seal.owed >= len(held - failing) + len(it.surely_candidates()),
-            "silent though nothing was lost": seal.silent <= len(it.refused_as_second())
-            or stopped
-            or it.may_have_outrun_a_grace(),
+            "silent though nothing was lost": not seal.silent or stopped or it.may_have_outrun_a_grace(),
             "silent though no worker had it": seal.silent <= len(it.holders.keys() - it.fresh)
             or stopped
             or it.grace_s < MOST_GRACE_S,

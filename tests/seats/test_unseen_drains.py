@@ -12,7 +12,7 @@ def test_a_drain_during_an_outage_uses_no_attempt(elects_after_s):
     [worker] = bench.hire("a")
     bench.submit()
     for _ in range(2):
-        bench.run(7)
+        bench.run(5)
         assert worker.tasks
         bench.nodes["a"].kill()
         bench.workers.remove(worker)
@@ -22,7 +22,7 @@ def test_a_drain_during_an_outage_uses_no_attempt(elects_after_s):
         bench.restart("a")
         [worker] = bench.hire("a")
     worker.work_s = 0
-    bench.run(7)
+    bench.run(5)
     assert outcome(bench) == [("complete", {"fresh": 1})]
 
 

@@ -6,8 +6,7 @@ from itertools import product
 
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
-from tests.sim.system.fleet import Fleet
-from tests.sim.system.fleet import ANY_VERSION
+from tests.sim.system.fleet import ANY_VERSION, Fleet
 from tests.sim.system.sealed_round import (
     ELECTION_S,
     LIVE_S,

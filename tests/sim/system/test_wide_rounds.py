@@ -7,6 +7,7 @@ from tests.sim.system.workloads import CROWD
 from tests.sim.system.world import simulate
 
 SPARE_WORKERS = CROWD._replace(fanout_shares=(0.25, 0.4))
+SURELY_SPARE = CROWD._replace(fanout_shares=(0.1,), versions=((None,),))
 
 
 @pytest.fixture(autouse=True)
@@ -17,13 +18,14 @@ def as_if_wide(monkeypatch):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(1, 20))
-def test_no_promise_breaks(seed):
-    simulate(seed, workload=SPARE_WORKERS)
+@pytest.mark.parametrize("workload", [SPARE_WORKERS, SURELY_SPARE])
+def test_no_promise_breaks(seed, workload):
+    simulate(seed, workload=workload)
 
 
 def test_rounds_pass_for_wide(monkeypatch):
     kept, keep = [], news.News._keep_wide
     monkeypatch.setattr(news.News, "_keep_wide", lambda *given: kept.append(keep(*given)))
     simulate(0, workload=SPARE_WORKERS)
-    simulate(0, workload=SPARE_WORKERS._replace(fanout_shares=(0.1,), versions=((None,),)))  # surely spare
+    simulate(0, workload=SURELY_SPARE)
     assert kept
