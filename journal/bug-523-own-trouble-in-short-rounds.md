@@ -16,6 +16,7 @@ unacknowledged task is dealt again if its worker has connected since.
 **Test.** `tests/seats/test_short_patience.py`, `test_half_open_move.py` and `tests/worker/test_ways_back.py`. **Still open:** a frozen node's or relay's
 workers take 1.5 s to notice, which is longer than such a round's patience. To the cluster a frozen relay is a dead machine, and waiting for those would make a
 death wave's rounds `partial`. `tests/known/test_523_frozen_in_a_short_round.py` shows it.
+A full link is also still missed while the same gateway hears other workers that are not behind it.
 
 **Cost.** A lost node's or relay's handshakes come within 0.1 s, where they had 0.3 s or 1.8 s. That is not measured at full size. `storm-small.toml` kept its
 bounds: every round was complete, and p99 went from 1,056 to 1,093 ms, in one run each on a busy host. Workers of earlier releases keep their slower way back.

@@ -10,5 +10,6 @@
 
 **Test.** `tests/seats/test_deaf_gateway.py`. **Still open:** large drills also find seats unknown too long. Those runs were not repeated, and may have other
 causes.
+On an overloaded host, 1 of those 20 rounds was still `partial`, which is not traced.
 
 **Cost.** None known.

@@ -229,7 +229,9 @@ def a_gateway_is_taken_to_have_no_workers(offers, session, need):
 @bug(
     RollCall,
     "check",
-    QUEUE.but(periods_s=(1.0,)).under(no_candidates, excused="unknown seats|beside idle workers"),
+    QUEUE.but(periods_s=(1.0,)).under(
+        no_candidates, excused="unknown seats|beside idle workers|anything to wait for"
+    ),
     WAITING,
 )
 def the_roll_is_not_called(check, roll_call, seating, labels):
