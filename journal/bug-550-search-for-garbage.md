@@ -8,7 +8,7 @@
 
 **Fix.** The mark for a whole search now rises with the open rounds. A heap that is twice what they explain, for an hour, is still searched, since that is a leak.
 
-The test of a search's length bounded processor time under AddressSanitizer, beside fifteen other tests, and took the best of three. It now takes one search, on quiet cores, against the same bound, and also bounds the objects that each round adds.
+The test of a search's length bounded processor time under AddressSanitizer, beside fifteen other tests, and took the best of three. It now takes one search, on quiet cores, against the same bound. Another, which the sanitizer runs too, bounds the objects that each round adds.
 
 **Tests.** The last in `tests/node/test_garbage.py`, and `tests/node/test_collections.py`. No cluster was run for the hour.
 

@@ -21,6 +21,5 @@ def test_a_full_collection_does_not_outlast_the_wait_for_a_leader_with_many_open
         began = time.thread_time()
         gc.collect()
         assert time.thread_time() - began < Tuning().election_s + burden_s(len(bench.shard.machine.open))
-        assert len(gc.get_objects()) < 7 * ROUNDS  # for a leader and a follower, on any host
     finally:
         gc.unfreeze()

@@ -1,5 +1,6 @@
 """No step of a leader goes through a job's open rounds, which would outlast an election."""
 
+import gc
 import sys
 
 import pytest
@@ -95,3 +96,14 @@ def test_a_step_is_no_longer_with_ten_times_the_open_rounds():
     few, many = with_open_rounds(400), with_open_rounds(4000)
     for name, step in STEPS.items():
         assert lines_run(lambda: step(many)) < 1.5 * lines_run(lambda: step(few)), name  # noqa: B023
+
+
+@pytest.mark.slow
+def test_an_open_round_adds_few_objects_to_a_full_collection():
+    gc.freeze()  # what other tests have left
+    try:
+        bench = with_open_rounds(65_536)
+        gc.collect()
+        assert len(gc.get_objects()) < 7 * len(bench.shard.machine.open)  # for a leader and a follower
+    finally:
+        gc.unfreeze()

@@ -192,7 +192,9 @@ def no_seat_waits_for_a_moving_worker(*_):
 @bug(
     Outlook,
     "expects_workers",
-    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.03,), patiences_s=(0.75,)),
+    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.1,), patiences_s=(0.75,)).under(
+        lambda: patch("tallyhouse.worker.dialer.BROKEN_PAUSE_S", 0.3)
+    ),
     WAITING,
 )
 def no_seat_waits_for_a_lost_gateways_workers(*_):
