@@ -18,10 +18,13 @@
 - A periodic job whose schedule took all of its rate never dealt its late seats. Its rate no longer holds them, so they may pass it for a moment.
 - The leader remembered that a job had had workers, so a pause or an election lifted the bound. That is now read from the log.
 
+Another broke the second fix: a panel's free judge began every round, which the paid one then finished. At most 32 rounds are now begun short of workers.
+
 **What was weighed.** Promise 3 says that an input does not wait for workers that do not exist, while a restart looks just like that for a moment. So inputs go on starting, and the bound has an end.
 Putting unstarted rounds back in the queue when workers come would keep both to the letter, but an opening is logged and cannot be undone.
 
 **What is left.** If the workers stay away for longer, the whole queue starts, as promise 3 asks. Those that the next workers cannot reach by the deadline then seal short. The budget and the rate still hold.
+Those 32 rounds can pass a budget by more than a small fleet's slots can spend at once. `tests/known/test_524_long_absences.py` shows both.
 
 **Tests.** `tests/seats/test_late_seats.py`, and the last three in `tests/seats/test_absent_fleets.py`.
 

@@ -4,6 +4,7 @@ import bisect
 
 import pytest
 
+from tallyhouse.rounds.leading.starting.late_seats import HALF_RUN_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
 
@@ -74,6 +75,16 @@ def test_a_lone_worker_begins_only_the_rounds_that_the_budget_can_finish(is_firs
     run_paying(bench, 6)
     tasks = sum(len(worker.tasks) for worker in bench.workers)
     assert 80 <= tasks == sum(seal.fresh for seal in bench.seals if seal.status == "complete") <= 80 + 2 * 8
+
+
+def test_a_free_judge_begins_few_rounds_for_a_paid_one_and_the_rest_still_seal_on_time():
+    bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=10, budget={"usd": 5})
+    [free] = bench.hire("a", work_s=0, tags=["rules"])
+    bench.submit(200)
+    bench.run(8)
+    assert len(free.tasks) == HALF_RUN_ROUNDS
+    bench.run(9)
+    assert [seal.status for seal in bench.seals] == ["short"] * 200
 
 
 def test_a_periodic_job_at_its_rate_runs_the_rounds_that_opened_with_no_worker():
