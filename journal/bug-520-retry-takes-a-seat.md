@@ -17,3 +17,6 @@ then paid for 1,001. Moving only to idle workers would never move a seat in a fu
 
 **Cost.** Before its fifth refusal, a seat moves only to a worker that is free within 0.2 s. After that it waits for a busy one, and both workers may then make
 the call. So may they if `after` is shorter than the few milliseconds that a recall takes. Link protocol 7.
+
+**What a tester broke.** An independent model tester found that a second `Retry`, heard while its round's seal was committing, crashed the leader. It asked for a look at a closed round.
+`OpenRounds.touch` now passes over those, for every caller: see `tests/seats/test_retry_at_a_seal.py`.

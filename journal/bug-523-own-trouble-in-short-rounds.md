@@ -20,3 +20,7 @@ A full link is also still missed while the same gateway hears other workers that
 
 **Cost.** A lost node's or relay's handshakes come within 0.1 s, where they had 0.3 s or 1.8 s. That is not measured at full size. `storm-small.toml` kept its
 bounds: every round was complete, and p99 went from 1,056 to 1,093 ms, in one run each on a busy host. Workers of earlier releases keep their slower way back.
+
+**What a tester broke.** An independent model tester found that busy workers with values over 1 KB send no bare beats. Their gateway took itself for deaf, and every round waited to its deadline for a death wave.
+Whole frames from most of its workers now show that it can hear: see `tests/seats/test_busy_survivors.py`. Counting parts of frames too let one seal in 795 call a live worker silent on a full link.
+If most workers freeze beside only such busy ones, rounds still wait until those are disconnected.
