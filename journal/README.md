@@ -457,12 +457,18 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [512](bug-512-dashboard-keeps-last-team.md) | The dashboard showed the last team's data to the next |
 | [513](bug-513-token-in-errors.md) | Errors printed a whole token |
 | [514](bug-514-one-team-shuts-others-out.md) | One team could shut others out, pass its priority, and read their totals |
+| [520](bug-520-retry-takes-a-seat.md) | `Retry` took a seat from a live judge, and nobody got it |
+| [521](bug-521-drain-hides-a-worker.md) | A drain gave a false `complete` |
+| [522](bug-522-vote-closes-too-soon.md) | A vote closed while a seat could still change it |
+| [523](bug-523-own-trouble-in-short-rounds.md) | In 2 s rounds, the cluster's own trouble passed for workers' silence |
 | [524](bug-524-restart-opens-the-queue.md) | A restart of the workers opened a job's whole queue |
 | [525](bug-525-isolated-handlers-differ.md) | An isolated handler silently gave another answer than it did unisolated |
 | [526](bug-526-one-chooser.md) | Graded keys were paid for again, or a run went to the wrong version |
 | [527](bug-527-changing-files.md) | `submit` graded text that no file held, or lost a first record |
 | [528](bug-528-wrong-round.md) | A key or a read gave the wrong round |
+| [529](bug-529-late-work-skips-a-round.md) | Late work skipped the next open round |
 | [530](bug-530-timeout-counted-loading.md) | `task_timeout` counted the loading of a task's process |
+| [531](bug-531-frozen-uploader-stays-live.md) | A frozen worker stays live while its upload arrives |
 | [532](bug-532-capacity-and-dashboard.md) | `capacity()` and the dashboard gave false figures |
 | [532](bug-532-submit-reports.md) | The command line and the client made false reports |
 | [540](bug-540-missed-cancels.md) | A worker that was away never heard of a cancel or a delete |
@@ -480,8 +486,16 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [550](bug-550-search-for-garbage.md) | A search for garbage deposed a leader with many open rounds |
 | [550](bug-550-slow-arrays-over-http.md) | A seal of many small arrays was very slow to read over HTTP |
 | [550](bug-550-splits-and-frozen-streams.md) | A create waits out some splits, and an HTTP stream is silent while its node is frozen |
+| [560](bug-560-deaf-gateway-keeps-seats.md) | Seats stayed `unknown` at a gateway that could not hear |
 | [563](bug-563-rate-passed.md) | A job passed its rate at each election, and after each lull |
 | [564](bug-564-unequal-shares-for-teams.md) | Teams did not get equal shares of their workers |
+| [701](bug-701-read-error-deletes-body.md) | One read error deleted a replica's sound copy of a large record |
+| [702](bug-702-deleted-segment.md) | A replica could not write for minutes after its log's last file was deleted |
+| [720](bug-720-false-handler-error.md) | A good result was told `handler_error` |
+| [721](bug-721-false-reports-of-seats.md) | A seal misreported its seats and its time |
+| [722](bug-722-outage-at-the-founding.md) | An outage just after the founding did not count |
+| [723](bug-723-recovery-gives-up-on-workers.md) | After a forced recovery, live workers lost their seats |
+| [724](bug-724-spent-wave-waits.md) | A wave that had used every worker waited for its deadline |
 | [740](bug-740-command-error-object.md) | A command's error was dropped, and its placeholder value sealed as a score |
 | [741](bug-741-count-after-a-restart.md) | The live count can be too low just after most nodes restart |
 | [760](bug-760-second-drivers-inputs.md) | One driver's Ctrl-C or timeout withdrew inputs that another had submitted too |
@@ -498,3 +512,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [802](bug-802-full-new-node.md) | A node that was added with a full disk could not be removed |
 | [803](bug-803-dead-joiner-blocks-removal.md) | `node remove` never ended if the node that was to take its replicas died |
 | [804](bug-804-node-add-edits-balancer-profile.md) | `node add` turned a load balancer's profile into an ordinary one |
+| [805](bug-805-round-leaves-a-bundle.md) | A gateway's memory grew with small rounds, and a round could get no workers |
