@@ -42,3 +42,6 @@ A `typing.NamedTuple` of the script's was refused too, since its copy was given 
 
 It also found four silent differences that 0.5.0 has too, and that are still open: a module's classes from a factory appear twice in `__subclasses__()`, a plugin that a task imports by a computed name registers twice, and a patch to Python's library
 is missed if it is a `partial` or uses `autospec`. See `tests/known/test_525_silent_differences.py`.
+
+It saw these differ too, once each and with no control: subclasses of `Decimal` and `date` with their own state, a masked array and its base, the order of a set of integers, `logging.setLoggerClass`,
+and an environment variable that an import set and the script deleted. A `TypedDict` that inherits from another of the script's is refused, as in 0.5.0.
