@@ -54,6 +54,7 @@ class LateSeats:
         self._unseen.discard(key)
         if open_round.admitted is None:  # another leader started it
             self._admit(open_round, table.seats & ~table.attempts.unsent)
+        assert open_round.admitted is not None
         if not (spec.budget or spec.rate):
             open_round.admitted |= seats
         if held := seats & ~open_round.admitted:
