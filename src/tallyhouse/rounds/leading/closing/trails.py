@@ -52,4 +52,5 @@ def note_labels(key: int, labels: Labels, table: SeatTable, entry: Entry) -> Non
         offers = table.attempts.offers(table.queued)
         offers.add_one(labels.waiting | labels.unoffered)
         trail = entry.trails.setdefault(key, Trail())
-        trail.labels, trail.attempts = rest, list(map(bitmaps.pack, offers.layers[1:] or [0]))
+        none = [0] if table.attempts.redealt else []  # with no item, the logged attempts would stand
+        trail.labels, trail.attempts = rest, list(map(bitmaps.pack, offers.layers[1:] or none))
