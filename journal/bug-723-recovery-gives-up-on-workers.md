@@ -7,6 +7,7 @@
 **Cause.** The 3 s after an outage allow for a dead minority. After a recovery most nodes are dead, and each costs a worker or relay one pause.
 
 **Fix.** For the first leaders after a recovery, an outage ends 7.2 s later, which is time for four more dead nodes.
+Inputs still start after the usual 3 s. The first fix held those too, which the tests of recovery caught.
 
 **Test.** `tests/seats/test_early_outage.py`.
 

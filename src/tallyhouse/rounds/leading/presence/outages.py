@@ -20,6 +20,7 @@ FOUNDING_S = 0.5  # gateways of a new cluster that open this close together are 
 class Outages:
     def __init__(self, is_founding: bool, is_recovered: bool = False) -> None:
         self._search_s = SEARCH_S if is_recovered else 0.0
+        self.searching_from = math.inf  # after the usual grace. Seats wait on, but inputs start.
         self.service = Service()
         self._is_founding = is_founding
         self._founded_by = -math.inf
@@ -31,6 +32,7 @@ class Outages:
     def grace_ends(self, sessions: Iterable[Session], nodes: int, lost_at: float, horizon: float) -> float:
         """The grace runs from when most nodes took workers again, or else from when the rest were lost."""
         opened: dict[str, float] = {}
+        self.searching_from = math.inf
         for session in sessions:
             if session.opened_at is not None:
                 node = session.name[1]
@@ -39,6 +41,7 @@ class Outages:
             return math.inf
         times, most = sorted(opened.values()), nodes // 2
         if len(times) <= most:
+            self._note_search(max(times[-1], lost_at))
             return (
                 -math.inf if self._is_founding else max(times[-1] + self._search_s, lost_at) + LONGEST_GRACE_S
             )
@@ -52,4 +55,9 @@ class Outages:
                 return since + LONGEST_GRACE_S
             resumed_at = since + self._search_s
         self.service = Service(max(open_at, horizon), resumed_at)
+        self._note_search(resumed_at - self._search_s)
         return resumed_at + LONGEST_GRACE_S
+
+    def _note_search(self, resumed_at: float) -> None:
+        if self._search_s:
+            self.searching_from = resumed_at + LONGEST_GRACE_S
