@@ -514,3 +514,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [803](bug-803-dead-joiner-blocks-removal.md) | `node remove` never ended if the node that was to take its replicas died |
 | [804](bug-804-node-add-edits-balancer-profile.md) | `node add` turned a load balancer's profile into an ordinary one |
 | [805](bug-805-round-leaves-a-bundle.md) | A gateway's memory grew with small rounds, and a round could get no workers |
+| [806](bug-806-opened-in-a-lookup.md) | A key was graded twice if its round opened during a lookup |

@@ -362,8 +362,9 @@ class Intake:
         """A queued input is then bound to the call's version, so that version must be able to grade it."""
         if call.version == UNDECIDED:
             return True
-        if number <= job.opened:
-            return call.is_chosen
+        if number <= job.opened:  # perhaps since it was looked up, and under this very version
+            round_ = self._shard.machine.rounds.get(round_key(job.id, number))
+            return call.is_chosen or (round_ is not None and round_.version == call.version)
         fleet = self._leader().fleet
         has_floor = fleet.live_by_version(job.spec).get(call.version, 0) >= job.spec.floor_count
         return has_floor or call.version in fleet.served(job)
