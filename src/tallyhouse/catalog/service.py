@@ -102,6 +102,6 @@ class CatalogService:
 
 def _unpack(data: bytes, kind: type[T]) -> T:
     version, body = decode(data, type=tuple[int, Raw])
-    if version not in (1, 2, 3, 4, 5, FORMAT):
+    if version not in (1, 2, 3, 4, 5, 6, FORMAT):
         raise Invalid(f"the catalog is stored in format {version}, and this release reads {FORMAT}")
     return decode(body, type=kind)

@@ -8,7 +8,7 @@ import msgspec
 from tallyhouse.errors import ProtocolError
 
 PROTOCOL = 1  # between workers and nodes
-LINK_PROTOCOL = 7  # between nodes, and between clients and nodes
+LINK_PROTOCOL = 8  # between nodes, and between clients and nodes
 MOST_FRAME_BYTES = 2**32 - 1  # that a header can state
 HEADER = struct.Struct("<IHH")  # payload bytes, frame type, a count that the type defines
 
