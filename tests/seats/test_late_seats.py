@@ -4,7 +4,6 @@ import bisect
 
 import pytest
 
-from tallyhouse.rounds.leading.starting.late_seats import HALF_RUN_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
 
@@ -77,13 +76,75 @@ def test_a_lone_worker_begins_only_the_rounds_that_the_budget_can_finish(is_firs
     assert 80 <= tasks == sum(seal.fresh for seal in bench.seals if seal.status == "complete") <= 80 + 2 * 8
 
 
-def test_a_free_judge_begins_few_rounds_for_a_paid_one_and_the_rest_still_seal_on_time():
-    bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=10, budget={"usd": 5})
-    [free] = bench.hire("a", work_s=0, tags=["rules"])
-    bench.submit(200)
+@pytest.mark.parametrize("has_election", [False, True])
+@pytest.mark.parametrize("free_slots", [2, 64])
+def test_a_late_paid_judge_passes_the_budget_by_no_more_than_its_slots(free_slots, has_election):
+    bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=60, budget={"usd": 5})
+    bench.hire("a", work_s=0, slots=free_slots, tags=["rules"])
+    bench.submit(100)
+    bench.run(2)
+    if has_election:
+        bench.elect()
+    [paid] = bench.hire("b", work_s=0.1, slots=2, tags=["llm"])
+    bench.shards[1].machine.jobs[1].spent = {"usd": len(paid.tasks)}
+    run_paying(bench, 4)
+    assert 5 <= len(paid.tasks) <= 5 + 2
+    assert [seal.status for seal in bench.seals] == ["complete"] * len(paid.tasks)
+
+
+def leave_half_of_the_seats_vacant(bench, how):
+    """Its rounds reach their floor, and stay open. Returns what brings the other workers."""
+    bench.hire("ab", work_s=0.05, slots=2)
+    if how == "scaled up":
+        return lambda: bench.hire("cc", work_s=0.05, slots=2)
+    frozen = bench.hire("ab", work_s=0.05, slots=2)
+    for worker in frozen:
+        worker.freeze()
+    bench.run(2)
+    return lambda: [setattr(worker, "frozen", False) for worker in frozen]
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+@pytest.mark.parametrize(("how", "close"), [("scaled up", "deadline"), ("thawed", "quorum")])
+def test_seats_above_the_floor_that_get_workers_late_keep_to_the_budget(how, close, has_election):
+    bench = Bench(fanout=4, floor=0.5, deadline=60, patience=30, close=close, budget={"usd": 80})
+    bring_workers = leave_half_of_the_seats_vacant(bench, how)
+    bench.submit(100)
+    run_paying(bench, 4)
+    if has_election:
+        bench.elect()
+    before = sum(len(worker.tasks) for worker in bench.workers)
+    bring_workers()
+    run_paying(bench, 4)
+    assert before >= 80 and sum(len(worker.tasks) for worker in bench.workers) <= before + 8
+
+
+@pytest.mark.parametrize(("how", "close"), [("scaled up", "deadline"), ("thawed", "quorum")])
+def test_seats_above_the_floor_that_get_workers_late_keep_to_the_rate(how, close):
+    bench = Bench(fanout=4, floor=0.5, deadline=60, patience=30, close=close, rate=12)
+    bring_workers = leave_half_of_the_seats_vacant(bench, how)
+    bench.submit(30)
     bench.run(8)
-    assert len(free.tasks) == HALF_RUN_ROUNDS
-    bench.run(9)
+    bring_workers()
+    assert busiest_second(run_paying(bench, 9)) <= 12 + 2  # whole rounds
+    assert sum(len(worker.tasks) for worker in bench.workers) == 120
+
+
+def test_a_worker_that_joins_at_the_budget_finishes_the_rounds_that_are_running():
+    bench = Bench(fanout=3, floor=0.5, deadline=60, budget={"usd": 4})
+    bench.hire("ab", work_s=2, slots=2)
+    bench.submit(10)
+    bench.shards[1].machine.jobs[1].spent = {"usd": 4}
+    bench.hire("c", work_s=2, slots=2)
+    bench.run(3)
+    assert [seal.fresh for seal in bench.seals] == [3, 3]
+
+
+def test_rounds_that_only_a_free_judge_runs_seal_on_time():
+    bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=10, budget={"usd": 5})
+    bench.hire("a", work_s=0, tags=["rules"])
+    bench.submit(200)
+    bench.run(17)
     assert [seal.status for seal in bench.seals] == ["short"] * 200
 
 

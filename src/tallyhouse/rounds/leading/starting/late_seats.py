@@ -1,11 +1,14 @@
-"""Holds a job to its budget and rate in the rounds that started without the workers for their floor.
+"""Holds a job to its budget and rate in the seats that had no workers when their rounds started.
 
-Such rounds take no slots, so any number may be open by the time that workers come. Their seats are then let
-go as rounds would have started: the oldest first, at the job's rate, as slots come free, and within budget.
-A round that has begun must finish, so one begins with too few workers only if the budget has room.
+Such seats take no slots, so any number may be open by the time that workers come. They are then let go as
+rounds would have started: the oldest first, at the job's rate, as slots come free, and within budget.
+
+Rounds that have begun go first, and may pass the budget by one task for each slot. So that they can finish,
+a round begins below its floor only while the budget could cover its other seats.
 """
 
 import heapq
+from collections import Counter
 from dataclasses import dataclass, field
 
 from tallyhouse.model.job import Need
@@ -17,17 +20,15 @@ from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of
 
-_ALL = -1  # seats, of later waves too
-HALF_RUN_ROUNDS = 32  # of a job with a budget, since their other seats may be the costly ones
-
 
 @dataclass(slots=True)
 class _Line:
     """One job's rounds that need the same workers, by their keys."""
 
     held: dict[int, Bitmap] = field(default_factory=dict)
-    order: list[int] = field(default_factory=list)  # a heap of those
+    order: list[tuple[bool, int]] = field(default_factory=list)  # a heap of those, the begun ones first
     let_go: dict[int, Bitmap] = field(default_factory=dict)  # seats that have yet to get slots
+    given: Counter[Need] = field(default_factory=Counter)  # all the seats that it has let go
 
 
 class LateSeats:
@@ -35,15 +36,14 @@ class LateSeats:
         self._jobs, self._rounds, self._fleet = jobs, rounds, fleet
         self._lines: dict[tuple[int, Need], _Line] = {}
         self._unseen: set[int] = set()  # rounds with seats let go since their last look
-        self._half_run: dict[int, set[int]] = {}  # by job with a budget: rounds begun with too few workers
 
     def start(self, open_round: OpenRound, seats: Bitmap, clock: float, rounds: int = 1) -> Bitmap:
         """These seats of a new round, and of so many like it, have workers. Returns those to deal at once."""
         job = self._jobs[job_of(open_round.round.key)]
-        if self._could_not_finish(job, open_round, seats):
+        if _could_not_finish(job, open_round, seats):
             open_round.admitted = 0
             return seats & ~self.hold(open_round, seats)
-        self._admit(open_round, seats)
+        _admit(open_round, seats)
         self._fleet.throttles.rates.dealt(job, seats.bit_count() * rounds, clock)
         return seats
 
@@ -52,15 +52,15 @@ class LateSeats:
         key, table = open_round.round.key, open_round.seats
         spec = self._jobs[job_of(key)].spec
         self._unseen.discard(key)
-        if open_round.admitted is None:  # another leader started it
-            self._admit(open_round, table.seats & ~table.attempts.unsent)
+        if open_round.admitted is None:  # it was quiet, or another leader started it
+            _admit(open_round, table.queued | table.seats & ~table.attempts.unsent)
         assert open_round.admitted is not None
         if not (spec.budget or spec.rate):
             open_round.admitted |= seats
         if held := seats & ~open_round.admitted:
             line = self._lines.setdefault((job_of(key), open_round.need), _Line())
             if key not in line.held:
-                heapq.heappush(line.order, key)
+                heapq.heappush(line.order, (not open_round.admitted, key))
             line.held[key] = held
             self._fleet.throttles.behind.add(job_of(key))
         return held
@@ -70,58 +70,52 @@ class LateSeats:
             unplaced = {key: self._unplaced(key, seats) for key, seats in line.let_go.items()}
             line.let_go = {key: seats for key, seats in unplaced.items() if seats}
             if job := self._jobs.get(job_id):
-                self._serve(job, need, line, clock)
+                self._serve(job, line, clock)
             if not (job and (line.held or line.let_go)):
                 del self._lines[job_id, need]
         self._fleet.throttles.behind = {
             job for (job, _), line in self._lines.items() if self._holds_queue(line, clock)
         }
-        awake, half_run, self._half_run = self._rounds.awake, self._half_run, {}
-        for job_id, keys in half_run.items():
-            if left := {key for key in keys if key in awake and awake[key].admitted != _ALL}:
-                self._half_run[job_id] = left
 
     def _holds_queue(self, line: _Line, clock: float) -> bool:
         """The job's next inputs wait behind held seats, but for missing workers only as in a restart."""
-        if not (line.order and (first := self._rounds.awake.get(line.order[0]))):
+        if not (line.order and (first := self._rounds.awake.get(line.order[0][1]))):
             return False
-        lacks_workers = _admitted(first, (first.admitted or 0) | line.held[line.order[0]]) != _ALL
-        return (
-            not lacks_workers or clock < first.round.started + LONGEST_GRACE_S + first.round.spec.patience_s
-        )
+        has_floor = _reaches_floor(first, (first.admitted or 0) | line.held[first.round.key])
+        return has_floor or clock < first.round.started + LONGEST_GRACE_S + first.round.spec.patience_s
 
-    def _admit(self, open_round: OpenRound, seats: Bitmap) -> None:
-        open_round.admitted, key = _admitted(open_round, seats), open_round.round.key
-        if open_round.admitted not in (0, _ALL) and self._jobs[job_of(key)].spec.budget:
-            self._half_run.setdefault(job_of(key), set()).add(key)
-
-    def _could_not_finish(self, job: Job, open_round: OpenRound, seats: Bitmap) -> bool:
-        """Whether these are too few, and the budget might not cover the rest of the rounds that began so."""
-        if not (seats and job.spec.budget) or _admitted(open_round, seats) == _ALL:
-            return False
-        if len(self._half_run.get(job.id, ())) >= HALF_RUN_ROUNDS:
-            return True
-        share = seats.bit_count() / open_round.round.spec.fanout
-        return any(job.spent.get(name, 0) >= most * share for name, most in job.spec.budget.items())
-
-    def _serve(self, job: Job, need: Need, line: _Line, clock: float) -> None:
-        supply, rates = self._fleet.total(need), self._fleet.throttles.rates
-        room = max(1, supply.room[-1]) - sum(seats.bit_count() for seats in line.let_go.values())
+    def _serve(self, job: Job, line: _Line, clock: float) -> None:
+        rates, unplaced = self._fleet.throttles.rates, Counter[Need]()
+        for key, seats in line.let_go.items():
+            unplaced += _by_need(self._rounds.awake[key], seats)
         while line.order:
-            if open_round := self._rounds.awake.get(key := line.order[0]):
-                seats, begun = line.held[key], open_round.admitted or 0
-                may_begin = room > 0 and not (
-                    job.over_budget or self._could_not_finish(job, open_round, seats)
-                )
-                if not (begun or may_begin) or rates.holds_seats(job, clock):
+            if open_round := self._rounds.awake.get(key := line.order[0][1]):
+                wanted = _by_need(open_round, seats := line.held[key])
+                has_room = all(unplaced[need] < max(1, self._fleet.total(need).room[-1]) for need in wanted)
+                if not (has_room and self._can_afford(job, line, open_round)) or rates.holds_seats(
+                    job, clock
+                ):
                     return
-                self._admit(open_round, begun | seats)
+                _admit(open_round, (open_round.admitted or 0) | seats)
                 line.let_go[key] = line.let_go.get(key, 0) | seats
-                room -= seats.bit_count()
+                line.given += wanted
+                unplaced += wanted
                 rates.dealt_late(job, seats.bit_count(), clock)
                 self._unseen.add(key)
                 self._rounds.touch([key])
-            del line.held[heapq.heappop(line.order)]
+            del line.held[heapq.heappop(line.order)[1]]
+
+    def _can_afford(self, job: Job, line: _Line, open_round: OpenRound) -> bool:
+        seats = line.held[open_round.round.key]
+        if not open_round.admitted:
+            return not (job.over_budget or _could_not_finish(job, open_round, seats))
+        wanted = _by_need(open_round, seats).items()
+        return not job.over_budget or all(line.given[need] + n <= self._slots(need) for need, n in wanted)
+
+    def _slots(self, need: Need) -> int:
+        """The fewest that its workers can have, since gateways count only the free ones."""
+        supply = self._fleet.total(need)
+        return max(supply.able, supply.room[-1])
 
     def _unplaced(self, key: int, seats: Bitmap) -> Bitmap:
         if key not in self._rounds.awake:
@@ -130,9 +124,27 @@ class LateSeats:
         return seats if key in self._unseen else seats & self._rounds.awake[key].seats.queued
 
 
-def _admitted(open_round: OpenRound, with_workers: Bitmap) -> Bitmap:
-    """All of a round's seats, if those with workers reach its floor."""
-    parts: list[Seating] = [*open_round.parts] or [open_round]
-    if all((with_workers & part.seats.seats).bit_count() >= part.round.spec.floor_count for part in parts):
-        return _ALL
-    return with_workers
+def _admit(open_round: OpenRound, seats: Bitmap) -> None:
+    """With them go the seats of its later waves."""
+    open_round.admitted = seats and seats | ~open_round.seats.seats
+
+
+def _could_not_finish(job: Job, open_round: OpenRound, seats: Bitmap) -> bool:
+    """Whether these are too few, and the budget might not cover the rest of the rounds that began so."""
+    if not (seats and job.spec.budget) or _reaches_floor(open_round, seats):
+        return False
+    share = seats.bit_count() / open_round.round.spec.fanout
+    return any(job.spent.get(name, 0) >= most * share for name, most in job.spec.budget.items())
+
+
+def _reaches_floor(open_round: OpenRound, seats: Bitmap) -> bool:
+    counts = _by_need(open_round, seats)
+    return all(counts[part.need] >= part.round.spec.floor_count for part in _parts(open_round))
+
+
+def _by_need(open_round: OpenRound, seats: Bitmap) -> Counter[Need]:
+    return +Counter({part.need: (seats & part.seats.seats).bit_count() for part in _parts(open_round)})
+
+
+def _parts(open_round: OpenRound) -> list[Seating]:
+    return [*open_round.parts] or [open_round]
