@@ -47,6 +47,7 @@ def _arithmetic(plan, seal):
     status = "complete" if seal.fresh >= quorum else "partial" if seal.fresh >= floor else "short"
     seats = [seal.fresh, seal.owed, seal.silent, seal.failed, seal.unoffered]
     rules = {"deadline": [], "decided": ["quorum", "decided"]}.get(plan.spec.close, ["quorum"])
+    rules += ["decided"] * bool(plan.spec.wave)
     rules += ["cancelled"] * (plan.deleted or seal.round in plan.stopped)
     return {
         "its floor, quorum and status": (seal.floor, seal.quorum, seal.status) == (floor, quorum, status),
@@ -54,7 +55,7 @@ def _arithmetic(plan, seal):
         "the parts of its owed seats": 0 <= seal.waiting <= seal.owed - seal.unknown <= seal.owed,
         "its zones' totals": [sum(column) for column in zip(*seal.zones.values(), strict=True)] == seats,
         "having every worker": not plan.is_whole or seal.fresh == seal.fanout,
-        "its fan-out": seal.fanout in plan.fanouts,
+        "its fan-out": seal.fanout in plan.sizes,
         "its failures": sum(seal.failures.values()) == seal.failed,
         "its quorum": seal.closed_by != "quorum" or status == "complete",
         "its deadline": seal.closed_by != "deadline" or seal.elapsed > seal.deadline - 1e-6,
@@ -73,6 +74,11 @@ def _second_seat_after_a_move(seen, task):
 def _drain(seen, task, end):
     spans = seen.absences[task.work.worker]
     return {task.work.worker for span in spans if span.told == "drain" and span.start <= end}
+
+
+def _moved(task):
+    """A seat that is dealt again, as its task has twice asked to retry, uses no attempt."""
+    return {task.work} if len(task.rests) > 1 else set()
 
 
 def _lost_to_deafness(seen, evidence, task):
@@ -97,6 +103,7 @@ def _attempts(seen, evidence):
                 coordinators_faults(seen, one, last_at)
                 | _second_seat_after_a_move(seen, one)
                 | _drain(seen, one, last_at)
+                | _moved(one)
                 | _lost_to_deafness(seen, evidence, one)
                 for one in tasks
             ]

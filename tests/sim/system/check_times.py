@@ -96,7 +96,7 @@ def _closes_when_it_can(seen, plan, seal):
     receipts = sorted((at, work) for work, (at, outcome) in told.items() if outcome == seal.round)
     final = _abstained_at(seen.assignments.get(round_, []), told) | {work.seat: at for at, work in receipts}
     most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
-    for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") else ():
+    for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") and not spec.wave else ():
         votes = [seen.sent[work].value for _, work in receipts[:count]]
         if lacking_by_tag(spec, {work.seat for _, work in receipts[:count]}):
             continue

@@ -95,7 +95,7 @@ class Clients:
 
     async def _change_something(self):
         plan, choice = self.plan, self.random.randrange(3)
-        if choice == 0 and not plan.spec.panel:
+        if choice == 0 and not (plan.spec.panel or plan.spec.wave):
             plan.fanouts.add(fanout := self.random.randint(1, 12))
             await self._change(spec={"fanout": fanout})
         elif choice == 1 and plan.spec.every:

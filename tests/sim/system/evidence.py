@@ -78,6 +78,8 @@ class Evidence:
             closings = [cause.at + RECONNECT_S for cause in gap.causes if cause.kind == "closed"]
             return min([self.patience_ends(gap, plan.shard, min(plan.patience_s, WAY_BACK_S)), *closings])
 
+        if (drained_at := self._seen.drains.get(worker, math.inf)) <= at:
+            return f"took no tasks from {drained_at:.3f}"
         for held_at in self._seen.held_welcomes[worker]:  # and so its hello was its last frame for a while
             is_overdue = plan.patience_s < RECONNECT_S and held_at + plan.patience_s <= at
             if is_overdue and not self.heard_between(worker, held_at, at):
@@ -295,7 +297,9 @@ class Evidence:
                 back_at = after.knocked + (REPORT_S if after.relay else HELLO_S)
                 yield Gap(visit.end, back_at, after.start + REPORT_S, [self._parting(worker, visit)])
             elif visit.end < math.inf:
-                yield Gap(visit.end, math.inf, math.inf, [self._parting(worker, visit)])
+                resets = self._seen.resets_after_death[worker]
+                closings = [Cause("closed", at, self._last_frame(worker, at)) for at in resets]
+                yield Gap(visit.end, math.inf, math.inf, [self._parting(worker, visit), *closings])
 
     def _parting(self, worker, visit):
         if visit.closed:

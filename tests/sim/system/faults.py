@@ -26,7 +26,7 @@ COORDINATORS = (
     "sent_away", "failover", "isolate", "reset", "no_majority", "gateways_thaw", "two_losses",
 )  # fmt: skip
 MIXES = "any", "any", "any", "gentle", "gentle", "outages", "outages", "workers"  # a seed draws one,
-OTHER_MIXES = ("hearing",)  # and these must be asked for
+OTHER_MIXES = "hearing", "roll-outs"  # and these must be asked for
 
 
 def _harm(parts):
@@ -56,6 +56,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         elif mix == "workers":
             kinds = [*self._some(worker_faults.KINDS), *self._some(worker_faults.PASSING)]
             kinds += self.random.sample([*LOSSES, "failover", "sent_away"], self.random.randint(0, 2))
+        elif mix == "roll-outs":
+            kinds = ["roll_out", "worker_stalls"] * 2 + self.random.sample([*LOSSES, "failover"], 1)
         elif mix == "outages":
             kinds = ["no_majority", *self._some(OUTAGES), *self.random.sample(LOSSES, 2)]
         else:
@@ -283,11 +285,11 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         self._block(node, [(node.name, other)[::way] for other in others for way in ways], seconds)
 
     def fault_reset(self, node):
-        """Not of a dead worker's connection, which would look as if it had just hung up."""
-        every = (end for process in node.running.values() for end in process.ends)
-        if ends := [end for end in every if end.peer.process.alive]:
+        if ends := [end for process in node.running.values() for end in process.ends]:
             for end in self._some(ends):
                 end.reset()
+                if not end.peer.process.alive:
+                    self.seen.resets_after_death[end.peer.process.machine.name].append(self.clock.now)
             for worker in self.world.workers:
                 worker.note_reset()
             self._lasting(node, lambda: None, seconds=0.1)

@@ -58,14 +58,17 @@ class Fleet:
         slots = self._seen.workers[worker].slots
         full = intervals.where(lambda held: len(held) >= slots, self._slots_in_use(worker))
         unheard = intervals.gaps(self._evidence.audible(worker))
-        return intervals.gaps(full + unheard + self.maybe_benched(worker, plan))
+        return intervals.gaps(full + unheard + self._maybe_unable(worker, plan))
 
     def presence(self, worker, plan):
         """(start, end, "able") where it surely was, and (start, end, "awaited") where it may have been."""
         evidence = self._evidence
-        unable = intervals.gaps(evidence.audible(worker)) + self.maybe_benched(worker, plan)
+        unable = intervals.gaps(evidence.audible(worker)) + self._maybe_unable(worker, plan)
         spans = [(start + SETTLE_S, end, "able") for start, end in intervals.gaps(unable)]
         return spans + [(*span, "awaited") for span in evidence.waits(worker, plan)]
+
+    def _maybe_unable(self, worker, plan):
+        return [*self.maybe_benched(worker, plan), (self._seen.drains.get(worker, math.inf), math.inf)]
 
     def _of_version(self, seal):
         plan = self._seen.jobs[seal.job_id]

@@ -10,7 +10,6 @@ from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import accumulate, pairwise
 
-from tallyhouse.worker.core import PARTING_S
 from tests.sim.system import intervals, story
 from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S
 from tests.sim.system.fleet import ANY_VERSION
@@ -19,6 +18,7 @@ LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
 GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
 ELECTION_S = 1.0
 PROMPT_S = 1.0  # a round that can open or close does so in this time, and a free worker gets a seat
+PARTING_S = 0.2  # from a worker's notice that it returns to its relay until it hangs up
 FLUSH_S = 0.05  # in which a worker writes what it has to say
 
 
@@ -197,7 +197,7 @@ class SealedRound:
     def _may_be_had(self, task):
         """A worker had it, or may have lost it. One that the coordinator lost was not had."""
         return (
-            (task.started and not task.second)
+            (task.started and not task.second and not self._was_recalled(task))
             or task.declined
             or self._may_be_gone(task.work.worker)
             or self._was_cut_off(task)
@@ -228,7 +228,10 @@ class SealedRound:
         if task.work in self.fresh or (task.work in self.answers and self.answers[task.work].fault):
             return True
         is_outrun = any(work.seat == task.work.seat for work in self.fresh)
-        return task.started and not is_outrun
+        return task.started and not (is_outrun or self._was_recalled(task))
+
+    def _was_recalled(self, task):
+        return task.recalled and task.dropped_at <= self.at
 
     def _maybe_spare(self):
         seated = {work.worker for work in self.fresh} | {

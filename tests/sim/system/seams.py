@@ -15,7 +15,7 @@ from unittest.mock import patch
 from tallyhouse import limits
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
-from tallyhouse.gateway.seating import assignments
+from tallyhouse.gateway.seating import assignments, news
 from tallyhouse.relay import server as relay_server
 from tallyhouse.replica import anchor
 from tallyhouse.replica import server as replica_server
@@ -48,6 +48,7 @@ AS_IF_LARGE = (
     (homes, "LEAST_RELAYS", 2),
     (assignments, "GATHER_ROWS", 4),
 )
+AS_IF_THRONGED = ((news, "GATHER_WORKER_S", news.GATHER_S),)
 AS_IF_BACKLOGGED = (limits, "QUEUED_INPUTS", 1), (spools, "BLOCK_INPUTS", 2)
 
 here = asyncio.get_running_loop
@@ -290,11 +291,12 @@ def _group_listener(where, group, factory, tls, handshake_s):
 
 
 @contextmanager
-def simulated(ticking=False, large=False, spooling=False):
+def simulated(ticking=False, large=False, spooling=False, thronged=False):
     """While this lasts, the product's shells run only inside a Process.
 
     `ticking` makes shards act busy, and `large` makes a small cluster take the paths of a large one.
-    With `spooling`, all but the first of a job's queued inputs wait on disk.
+    With `spooling`, all but the first of a job's queued inputs wait on disk. With `thronged`, each gateway
+    gathers its news for as long as one with thousands of workers does.
     """
     serials = itertools.count()
 
@@ -336,6 +338,8 @@ def simulated(ticking=False, large=False, spooling=False):
         changes.append((Pacer, "pace", _busy_pace))
     if large:
         changes += AS_IF_LARGE
+    if thronged:
+        changes += AS_IF_THRONGED
     if spooling:
         changes += AS_IF_BACKLOGGED
     for name, module in sys.modules.items():

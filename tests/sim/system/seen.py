@@ -46,6 +46,8 @@ class Assignment:
     started: bool = False  # it arrived, and the worker took it
     second: bool = False  # it arrived, and the worker already had another seat in the round
     declined: bool = False  # it arrived, and the worker handed it back of its own accord
+    recalled: bool = False  # it was cancelled after it had asked to retry
+    rests: list = field(default_factory=list)  # (start, end) of each wait to retry, in which it has no slot
     finished_at: float = math.inf  # its handler returned
     dropped_at: float = math.inf  # it was declined, cancelled, or lost with its connection
     expired_at: float = math.inf  # the worker gave it up, as a result would have been too old
@@ -129,6 +131,11 @@ class Plan:
     rounds: int | None = None  # as the reply to its close gave it
 
     @property
+    def sizes(self):
+        """That its seals may have."""
+        return self.fanouts | set(range(0, max(self.fanouts), self.spec.wave)[1:] if self.spec.wave else ())
+
+    @property
     def patience_s(self):
         return default_patience_s(self.spec.deadline) if self.patience is None else self.patience
 
@@ -169,6 +176,8 @@ class Seen:
     reboots: list = field(default_factory=list)  # (time, node)
     heard: dict = field(default_factory=_lists)  # by worker: when its bytes reached a gateway's machine
     absences: dict = field(default_factory=_lists)  # by worker: a Span for each freeze or cut, and its death
+    drains: dict = field(default_factory=dict)  # by worker that finishes its tasks: when it took no more
+    resets_after_death: dict = field(default_factory=_lists)  # by machine: these look as if it had hung up
     visits: dict = field(default_factory=_lists)  # by worker
     held_welcomes: dict = field(default_factory=_lists)  # by worker: when the network began to hold one
     uploads: dict = field(default_factory=_lists)  # by worker: a Span for each write that was slow to leave

@@ -20,6 +20,8 @@ from tests.sim.system.workloads import answer
 SLOW_S = 1.5, 4.5  # what a task takes a worker of the slow minority
 RESENT_BYTES = 10_000  # a larger result is resent only by the core
 UPLOAD_S = 0.025  # a write that takes longer to leave is worth noting
+RETRY_S = 0.05, 0.6  # the wait before a task runs again
+DRAIN_S = 5.0  # for which a draining worker goes on with its tasks
 LEAVE_S = 0.1  # from a worker's polite notice until it exits
 
 
@@ -61,6 +63,7 @@ class Worker(Machine):
         if world.workload.is_aimed:
             self.is_slow = not world.target
         self._greedy = random.random() < 0.3  # it answers the second seats that the core declines
+        self._retries = random.choice(world.workload.retries) if world.workload.retries else 0
         self._expires = random.random() < 0.5
         self._uplink_bytes_per_s = random.choice(world.workload.uplinks_bytes_per_s)
         self.seen.workers[name] = slots, zone, version, handlers, tags = Profile(
@@ -84,6 +87,19 @@ class Worker(Machine):
         self.process.call_soon(self._dial)
         if self._relay:
             self.process.call_later(PROBE_POLL_S, self._probe)
+
+    def drain(self):
+        """As on SIGTERM: it takes no more tasks, and leaves once those that it has are over."""
+
+        def look():
+            if self.core.tasks and self.clock.now < self.seen.drains[self.name] + DRAIN_S:
+                self.clock.after(LEAVE_S, look)
+            else:
+                self.leave()
+
+        self.seen.drains[self.name] = self.clock.now
+        self.process.feed(lambda: (self.core.drain(self.process.time()), self._follow()))
+        self.clock.after(LEAVE_S, look)
 
     def leave(self):
         """As on SIGTERM with no time to finish: it hands its seats back, and exits."""
@@ -163,7 +179,7 @@ class Worker(Machine):
                     self._grab(payload[: count * wire.TICKET_BYTES], now)
         for task in ended:
             if not task.row:
-                task.note.dropped_at = self.clock.now
+                task.note.dropped_at, task.note.recalled = self.clock.now, bool(task.note.rests)
         self._follow()
 
     def _dial(self):
@@ -274,7 +290,23 @@ class Worker(Machine):
         if offer.remaining_ms:
             self.seen.deadlines[work.job, work.origin].append(deadline)
         self.seen.offers[work.job, work.origin].add(values.decode(offer.input))
-        self.process.call_later(self._duration_s(self.seen.jobs[work.job].spec), self._finish, task)
+        self._run(task)
+
+    def _run(self, task):
+        self.core.wake(task)
+        if len(task.note.rests) < self._retries:
+            self.process.call_later(RETRY_S[0], self._ask_to_retry, task)
+        else:
+            spec = self.seen.jobs[task.note.work.job].spec
+            self.process.call_later(self._duration_s(spec), self._finish, task)
+
+    def _ask_to_retry(self, task):
+        if not task.outcome:
+            wait_s = self.random.uniform(*RETRY_S)
+            task.note.rests.append((self.clock.now, self.clock.now + wait_s))
+            self.core.rest(task, b"rate limited", self.process.time())
+            self.process.call_later(wait_s, self._run, task)
+            self._follow()
 
     def _duration_s(self, spec):
         random = self.random

@@ -35,6 +35,9 @@ class WorkerFaults:
     def fault_workers_leave(self, _):
         self._replace_workers(self._victims(self._some), lambda worker: worker.leave())
 
+    def fault_roll_out(self, _):
+        self._replace_workers(self._victims(self._a_few), lambda worker: worker.drain())
+
     def fault_hand_back(self, _):
         """A worker hands a seat back. The next worker to take it dies, and then the leader does."""
         worker = self.random.choice(self.world.workers)

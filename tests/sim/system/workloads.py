@@ -11,6 +11,8 @@
 - `whole`: Only on request: no worker fails and none is spare, so every seal must have them all.
 - `throng`, `full`, `overlapping`, `straggling`, `split`: Only on request: up to 250 workers, three kinds of
   round that need every busy or slow worker, and a split of five nodes.
+- `judges`: Only on request: votes with panels or waves and often a short patience, by workers that ask to
+  retry, abstain and are rolled out, on gateways that gather their news as large ones do.
 
 Each seed also draws its faults from one mix:
 
@@ -19,6 +21,7 @@ Each seed also draws its faults from one mix:
 - `gentle`: Lost leaders and workers, and gateways that move their workers, starve or stop in good order.
 - `workers`: Mostly those of workers.
 - `hearing`: Only on request: lost packets, and gateways that freeze, lag or hear no worker.
+- `roll-outs`: Only on request: workers that drain and finish their tasks, or pause, and lost nodes.
 """
 
 import math
@@ -28,6 +31,7 @@ from msgspec.structs import replace
 
 from tallyhouse.aggregates import Collect, Stats, Sum, Vote
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.stopping import Lead
 from tests.sim.system.seen import Plan
 
 AGGREGATES = {"sum": Sum(), "stats": Stats(lo=0, hi=10), "vote": Vote(["a", "b"]), "collect": Collect()}
@@ -86,6 +90,9 @@ class Workload(NamedTuple):
     faults: tuple = ()  # that it has more often than others do
     tags: tuple = ()  # that a worker has
     panels: tuple = ()  # that a job has in place of a fan-out
+    waves: tuple = ()  # of a job with no panel
+    retries: tuple = ()  # how often each of a worker's tasks asks to retry
+    has_large_gateways: bool = False  # each acts as if it had thousands of workers
     first_job: tuple = ()  # (field, choices) in which the first job differs from the others
     groups: tuple = ()  # the nodes of the catalog and of each shard, if not every node has every group
     is_aimed: bool = False  # just one worker is slow, and faults strike it, its relay or its node
@@ -207,6 +214,28 @@ WORKLOADS = {
         tags=(("x",), ("x",), ("x",), ("y",), ("y",), ("y",), ("x", "y"), ()),
         panels=({"x": 1, "y": 1}, {"x": 2, "y": 1}, {"x": 2, "y": 4}),
     ),
+    "judges": LONG._replace(
+        share=0,
+        workers=(5, 6, 8, 10),
+        jobs=(1, 2, 2),
+        kinds=("vote",),
+        versions=((None,),),
+        drifts=(0.0, 0.001, 0.01),
+        slots=(1, 1, 2, 8),
+        deadlines_s=(2.0, 2.0, 6.0, 10.0),
+        patiences_s=(None, None, None, 0.4, 8.0),
+        periods_s=(None, None, None, 1.5),
+        closing_rules=("default",),
+        flaws=(0, 0, 0.3),
+        most_rounds=5,
+        slow_minority=0.2,
+        fanout_shares=(0.5, 0.8, 1.0),
+        tags=(("x",), ("x",), ("y",), ("y",), ("x", "y"), ()),
+        panels=(None, None, None, {"x": 1, "y": 1}, {"x": 2, "y": 2}),
+        waves=(None, None, 2, 3),
+        retries=(0, 0, 1, 2, 3),
+        has_large_gateways=True,
+    ),
     "unlike": LONG._replace(
         share=8,
         jobs=(2,),
@@ -294,8 +323,10 @@ def plan_job(random, workload, number, shard, workers, versions):
         attempts=random.choice(workload.attempts),
         **({} if is_default else {"close": close}),
     )
-    if workload.panels:
-        spec = replace(spec, fanout=0, panel=random.choice(workload.panels))
+    if workload.panels and (panel := random.choice(workload.panels)):
+        spec = replace(spec, fanout=0, panel=panel)
+    elif workload.waves and (wave := random.choice(workload.waves)):
+        spec = replace(spec, wave=wave, until=Lead(wave), late="refuse")
     if (patience := random.choice(workload.patiences_s)) is not None:
         spec = replace(spec, patience=patience)
     return Plan(number, shard, kind, spec, {spec.fanout}, patience, bool(workload.backlog))

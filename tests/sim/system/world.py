@@ -166,9 +166,10 @@ def simulate(seed, verbose=False, only=(), workload=None, mix=None, trace=None):
     `workload` is one or its name. `only` names kinds of fault, and `mix` one of faults.MIXES. `trace` is a
     job's id and a round's number.
     """
-    is_large = workload_of(Random(seed), workload).is_large or seed % 3 == 2
+    drawn = workload_of(Random(seed), workload)
+    is_large, is_thronged = drawn.is_large or seed % 3 == 2, drawn.has_large_gateways
     with (
-        simulated(ticking=seed % 4 == 3, large=is_large, spooling=seed % 5 == 1),
+        simulated(ticking=seed % 4 == 3, large=is_large, spooling=seed % 5 == 1, thronged=is_thronged),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=MEMORY) as folder,
     ):
         world = World(seed, Path(folder), verbose, workload)
