@@ -5,10 +5,9 @@ from bisect import bisect
 from itertools import product
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
+from tests.sim.system.evidence import BLACKOUT_S, ELECTION_S, QUIET_S, RECONNECT_S, WAY_BACK_S, Evidence
 from tests.sim.system.fleet import ANY_VERSION, Fleet
 from tests.sim.system.sealed_round import (
-    ELECTION_S,
     LIVE_S,
     PROMPT_S,
     lacking_by_tag,
@@ -205,7 +204,7 @@ def _other_reasons_to_wait(seen, plan):
         else:
             end = trouble.end + (RECOVERY_S if trouble.overload else WAY_BACK_S)
             for began, ended in seen.blackouts:  # their time to return runs only while they can be heard
-                end += (ended - began) * (trouble.undone_at < ended and began < end)
+                end += min(ended - began, BLACKOUT_S) * (trouble.undone_at < ended and began < end)
             reasons.append((trouble.start, end))
     return reasons
 

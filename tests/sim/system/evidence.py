@@ -20,6 +20,7 @@ from tests.sim.system import intervals
 WAY_BACK_S = (
     3.0  # for any live worker. It is the most for a closed connection, and the least after an outage.
 )
+ELECTION_S = 1.0
 RECONNECT_S = 0.5  # what a worker takes to move, or to replace a broken connection
 NOTICED_S = 0.5  # a shorter freeze or cut of a majority cannot be told from an election
 BLACKOUT_S = 0.7  # to hear no worker for longer than this is just what the death of all would look like
@@ -117,9 +118,9 @@ class Evidence:
         is_closed = all(c.is_own for c in causes) and any(self._is_seen_to_close(c) for c in causes)
         wait_s = min(plan.patience_s, WAY_BACK_S) if is_closed else plan.patience_s
         seen = self._seen
-        upsets = [t.end for t in seen.troubles(gap.start, at) + seen.relay_troubles(gap.start, at)]
-        upsets += [elected_at for elected_at in seen.elections if elected_at <= at]
-        return max([gap.start, *upsets, *(cause.at for cause in causes)]) + wait_s * (1 + seen.drift)
+        upsets = [(t.start, t.end) for t in seen.troubles(gap.start, at) + seen.relay_troubles(gap.start, at)]
+        upsets += [(began - ELECTION_S, began) for began in seen.elections if began <= at]
+        return _after(upsets, max([gap.start, *(cause.at for cause in causes)]), wait_s * (1 + seen.drift))
 
     def _is_seen_to_close(self, cause):
         return cause.kind == "closed" and self._is_quiet(cause.at - SETTLE_S, cause.at + SETTLE_S)
@@ -208,11 +209,7 @@ class Evidence:
     def _after_hearing(self, shard, start, seconds):
         """When the cluster may have been able to hear for so many seconds, by its own clocks."""
         left_s = seconds * (1 - 2 * self._seen.drift)  # a gateway's clock dates it, and a leader's counts
-        for began, ended in intervals.gaps(self._deaf(shard), start):
-            if left_s <= ended - began:
-                return began + left_s
-            left_s -= ended - began
-        return math.inf
+        return _after(self._deaf(shard), start, left_s)
 
     def _find_deaf(self, shard):
         """When the shard surely had no majority, or no node had a gateway or heard a worker."""
@@ -354,6 +351,15 @@ class Evidence:
             hurt += [(t.start, t.end) for t in self._relay_trouble(visit)]
             found += intervals.gaps(away + hurt, visit.start, visit.end)
         return found
+
+
+def _after(pauses, start, left_s):
+    """When so many seconds have passed outside these pauses."""
+    for began, ended in intervals.gaps(pauses, start):
+        if left_s <= ended - began:
+            return began + left_s
+        left_s -= ended - began
+    return math.inf
 
 
 def _knocked(visit):

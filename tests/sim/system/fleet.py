@@ -39,19 +39,9 @@ class Fleet:
         return self._benched(worker, plan.id)
 
     def busy(self, worker):
-        """When all of its slots were taken, and an open round had one or was waiting for one."""
-        seen, slots = self._seen, self._seen.workers[worker].slots
-        wanted = [(seen.started_at(seal), task.issued_at) for task, seal in self._tasks(worker) if seal]
-        seated = {task.work[:2] for task, _ in self._tasks(worker) if self._is_counted(task)}
-        wanted += [
-            (seen.started_at(seal), seen.sealed_at(seal))
-            for round_ in seen.seals.keys() - seated
-            if (seal := seen.seal(*round_)).waiting and worker in self._of_version(seal)
-        ]
-        return intervals.where(
-            lambda held: len(held) - ("wanted" in held) >= slots and ("open" in held or "wanted" in held),
-            self._slots_in_use(worker) + [(*span, "wanted") for span in intervals.union(wanted)],
-        )
+        """When all of its slots were taken, and an open round had one."""
+        slots = self._seen.workers[worker].slots
+        return intervals.where(lambda held: len(held) >= slots and "open" in held, self._slots_in_use(worker))
 
     def idle(self, worker, plan):
         """When it surely was heard, had a slot free and was not benched for this job."""
@@ -69,10 +59,6 @@ class Fleet:
 
     def _maybe_unable(self, worker, plan):
         return [*self.maybe_benched(worker, plan), (self._seen.drains.get(worker, math.inf), math.inf)]
-
-    def _of_version(self, seal):
-        plan = self._seen.jobs[seal.job_id]
-        return self.matching(plan, plan.spec.version or seal.version)
 
     def _slots_in_use(self, worker):
         """(start, end, "open" or "late"). A result that is still leaving the worker holds its slot."""

@@ -11,12 +11,11 @@ from functools import cached_property
 from itertools import accumulate, pairwise
 
 from tests.sim.system import intervals, story
-from tests.sim.system.evidence import SETTLE_S, WAY_BACK_S
+from tests.sim.system.evidence import ELECTION_S, SETTLE_S, WAY_BACK_S
 from tests.sim.system.fleet import ANY_VERSION
 
 LIVE_S = 2.0  # promise 6: no worker is live for longer after its last frame
 GIVE_UP_S = 1.0  # a leader may deal seats to a gateway for this long after it fell silent
-ELECTION_S = 1.0
 PROMPT_S = 1.0  # a round that can open or close does so in this time, and a free worker gets a seat
 PARTING_S = 0.2  # from a worker's notice that it returns to its relay until it hangs up
 FLUSH_S = 0.05  # in which a worker writes what it has to say
@@ -123,8 +122,10 @@ class SealedRound:
 
     def _keeps_the_base(self):
         seal, tally = self.seal, self.seen.tally
-        held = {one.work.seat for one in self._holding if self._is_surely_owed(one)}
-        least_owed = max(len(held - self.failing), len(held) - seal.failed)
+        owed = [one.work for one in self._holding if self._is_surely_owed(one)]
+        held = {work.seat for work in owed}
+        sound = {work.seat for work in owed if not (work in self.answers and self.answers[work].fault)}
+        least_owed = max(len(sound), len(held) - seal.failed)
         # A failed seat that the seal does not call failed may be waiting again, for one of the same workers.
         maybe_retried = least_owed - len(held - self.failing) if self.plan.spec.attempts > 1 else 0
         waiting = min(len(self._vacant()), max(0, len(self._surely_spare) - maybe_retried))
@@ -241,9 +242,11 @@ class SealedRound:
             and one.expired_at > self.at
             and self.evidence.surely_heard(one.work.worker, self.at)
         }
+        return [worker for worker in self._maybe_matching() if worker not in seated and self._may_be_live(worker)]
+
+    def _maybe_matching(self):
         has_version = self.plan.spec.version or self.seal.version or self.assignments
-        matching = self._matching() if has_version else self.fleet.matching(self.plan, ANY_VERSION)
-        return [worker for worker in matching if worker not in seated and self._may_be_live(worker)]
+        return self._matching() if has_version else self.fleet.matching(self.plan, ANY_VERSION)
 
     def _maybe_running(self):
         return self.open_seats & {
@@ -286,7 +289,7 @@ class SealedRound:
     def _most_unknown(self):
         """Unless the cluster itself was in trouble, it may be patient only with workers that are away.
 
-        Each keeps its own seat unknown, and one that has no worker, since no report says who has had one.
+        Each keeps its own seat unknown or, if it has had none, one that has no worker.
         """
         if self._has_cause_for_doubt():
             return self.seal.fanout
@@ -299,7 +302,8 @@ class SealedRound:
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
         if self._may_lack_names():
             seats |= self.open_seats - self._surely_taken()
-        return len(seats) + len(awaited)
+        seated = {work.worker for work in self.fresh} | {one.work.worker for one in tasks if one.work.seat in seats}
+        return len(seats) + len(awaited - seated)
 
     def _has_cause_for_doubt(self, most_s=math.inf):
         """A fault, an election or a reconnection was so recent that patience had not long run out.
@@ -385,12 +389,7 @@ class SealedRound:
     def _surely_able_to_add(self):
         """A worker whose clock is fast may give a task up as too old before its round's deadline."""
         tasks = [one for one in self._holding if self._is_surely_owed(one) and one.expired_at > self.at]
-        return {one.work.seat for one in tasks if not self._may_be_written_off(one)}
-
-    def _may_be_written_off(self, task):
-        """It was the seat's only attempt, and for 3 s nothing has shown that it arrived."""
-        is_overdue = task.issued_at + min(self.plan.patience_s, WAY_BACK_S) < self.at
-        return self.plan.spec.attempts == 1 and is_overdue and self._may_be_unacknowledged(task)
+        return {one.work.seat for one in tasks}
 
     def _waited_for_nothing(self):
         """It stayed open, though each seat that was left had lost its last attempt and could add nothing."""
@@ -410,7 +409,7 @@ class SealedRound:
         if self.open_seats - {one.work.seat for one in self.assignments if not one.declined}:
             if self._may_lack_names():
                 return True
-            workers.update(self.fleet.matching(self.plan, ANY_VERSION))
+            workers |= set(self._maybe_matching()) - {work.worker for work in self.fresh}
         return any(self.evidence.may_be_awaited(one, self.plan, self.at, LIVE_S) for one in workers)
 
     def _surely_spent(self, since):
@@ -454,14 +453,17 @@ class SealedRound:
         ]
 
     def _gave_up_too_soon(self):
-        """It closed short and early, though failed seats had attempts left and workers to go to."""
-        if self.seal.closed_by != "exhausted" or self.seal.status != "short":
+        """It closed short or ended a wave, though failed seats had time, attempts and workers to go to."""
+        seal = self.seal
+        if seal.closed_by == "cancelled" or seal.elapsed >= seal.deadline / 2:
             return False
         tries, attempts = self._tries(), self.plan.spec.attempts
         final = {work.seat for work, sent in self.answers.items() if sent.fault != "handler_error"}
         again = [seat for seat in self.open_seats - final if max(1, tries[seat]) < attempts]
-        in_time = self.seal.elapsed < self.seal.deadline / 2
-        return in_time and self.seal.fresh + min(len(again), len(self._surely_spare)) >= self.seal.floor
+        if self.plan.spec.wave and self.failing.intersection(again) and self._surely_spare:
+            return True
+        is_short = seal.closed_by == "exhausted" and seal.status == "short"
+        return is_short and seal.fresh + min(len(again), len(self._surely_spare)) >= seal.floor
 
     def _matching(self):
         return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version)
