@@ -6,16 +6,21 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse import values
 from tallyhouse.backup import file, take
 from tallyhouse.backup.survey import survey
 from tallyhouse.config.node import load_node
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.rounds.replicated.records import is_seal
-from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobIds
+from tallyhouse.rounds.replicated.rewind import rewound
+from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobIds, JobPage
 from tests.operations.helpers import fleet, job_of, restored, run
+from tests.seats.test_restored_rounds import with_a_saved_state
+from tests.worker.hosts import serving
 
 NODE = "--node", "a=127.0.0.1:7000"  # never started
 
@@ -53,6 +58,26 @@ def test_a_job_that_is_deleted_late_in_a_backup_is_left_out(client, tmp_path):
     job, _ = job_of(client, "deleted", 1), job_of(client, "kept", 1)
     file.write(tmp_path / "backup", around_the_jobs(client, lambda: job.submit(1).result(10), job.delete))
     assert [job.name for _, job in survey(tmp_path / "backup").jobs] == ["kept"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("options", "value"), [((), 0), (("--same-workers",), 7)])
+def test_states_that_an_old_backup_does_not_mark_are_named_or_handed_on(tmp_path, options, value):
+    machine = with_a_saved_state().shards[1].machine
+    job = rewound(machine, machine.jobs[1])
+    job.queue[0].saved[0].made_by, job.queue[0].input = b"", values.encode(0)
+    page = JobPage(
+        shard=1, format=6, clock=machine.clock, keep_names=0, jobs=[encode(job)], index=1, last=1, done=True
+    )
+    file.write(tmp_path / "backup", [file.Head("c", 1, "today"), page])
+    said = run("restore", tmp_path / "backup", tmp_path / "unused", *NODE, *options)
+    assert ("--same-workers" in said) == (not options)
+    with restored(tmp_path / "backup", tmp_path / "new", *options, names="x") as new:
+        new.start()
+        worker = th.Worker(new.profile("worker"))
+        worker.handler("h", version="v1")(lambda task: task.saved or 0)
+        with serving(worker), th.connect(new.profile()) as again:
+            assert again.job(job.name).submit(0, key="k").result(30).value == value
 
 
 @pytest.mark.slow

@@ -78,6 +78,29 @@ def test_a_saved_state_goes_only_to_the_kind_of_worker_that_made_it(case, when):
     assert [task.saved for task in worker.tasks] == [7 if is_given else None]
 
 
+@pytest.mark.parametrize(("graded", "given"), [("before", {"v2": 7}), ("after", {"v1": 7})])
+@pytest.mark.parametrize("version", ["v1", "v2"])
+def test_an_old_backups_state_goes_to_the_version_that_graded_before_it(version, graded, given):
+    bench = Bench(fanout=1, deadline=60, version="v1")
+    bench.hire("a", version="v1")
+    [second] = bench.hire("b", version="v2")
+    if graded == "after":
+        bench.submit(key="saved")
+    change(bench, spec={"version": "v2"})
+    bench.submit(key="graded")
+    second.answer()
+    bench.run(0.3)
+    if graded == "before":
+        bench.submit(key="saved")
+    [round_] = bench.shards[1].machine.open.values()
+    round_.asked = replace(round_.asked, saved={0: Saved(b"\x07", 0, 1, 1)})
+    bench = restored(bench, is_old_format=True)
+    change(bench, spec={"version": version})
+    [worker] = bench.hire("a", version=version, notes=True)
+    bench.run(1)
+    assert [task.saved for task in worker.tasks] == [given.get(version)]
+
+
 def test_rounds_that_a_confirmed_cancel_has_yet_to_seal_do_not_run_again():
     old = Bench(fanout=1, deadline=60)
     old.hire("a", slots=8)

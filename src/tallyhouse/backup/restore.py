@@ -27,7 +27,7 @@ from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import as_restored, take_from_block
+from tallyhouse.rounds.replicated.rewind import as_restored, mark_old_states, take_from_block
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.record import owner_of
@@ -39,14 +39,23 @@ FLUSH_BYTES = 4 << 20
 
 
 def restore(
-    path: Path, root: Path, init: Callable[[Path, file.Head], None], paused: bool = False
+    path: Path,
+    root: Path,
+    init: Callable[[Path, file.Head], None],
+    paused: bool = False,
+    same_workers: bool = False,
 ) -> Contents:
-    """`init` writes a new cluster with the head's shards into a folder."""
+    """`init` writes a new cluster with the head's shards into a folder.
+
+    `same_workers` vouches that unmarked saved states will go to workers like those that saved them.
+    """
     with _drafting(root) as draft:
         contents = survey(path)
         for _, job in contents.jobs:
             job.awaits_workers, job.was_cancelled = not job.ended, False
             job.held |= paused and not job.ended
+        for job in () if same_workers else contents.with_unmarked_states:
+            mark_old_states(job)
         init(draft, contents.head)
         nodes = {name: load_node(draft / name) for name in load_profile(draft / "admin.toml").nodes}
         groups = [[nodes[name] for name in names] for names in next(iter(nodes.values())).settings.groups]

@@ -11,7 +11,7 @@ from tallyhouse.backup import file
 from tallyhouse.errors import Invalid
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import mark_old_states, put_back
+from tallyhouse.rounds.replicated.rewind import put_back
 from tallyhouse.rounds.replicated.spooling.blocks import rounds_in
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted
@@ -30,10 +30,17 @@ class Contents:
     machines: dict[int, Machine] = field(default_factory=dict)  # by shard
     seals: dict[int, bytearray] = field(default_factory=dict)  # by job and round: 1 if it is in the history
     samples: dict[int, list[tuple[int, float]]] = field(default_factory=dict)  # rounds, and when they settled
+    marks_states: bool = True  # with the workers that saved them
 
     @property
     def jobs(self) -> list[tuple[int, Job]]:
         return [(shard, job) for shard, machine in self.machines.items() for job in machine.jobs.values()]
+
+    @property
+    def with_unmarked_states(self) -> list[Job]:
+        return [
+            job for _, job in self.jobs if not self.marks_states and any(each.saved for each in job.queue)
+        ]
 
     @property
     def holes(self) -> list[str]:
@@ -68,7 +75,7 @@ def survey(path: Path) -> Contents:
             inputs |= part.inputs
         elif isinstance(part, JobPage):
             _take_jobs(contents.machines[part.shard], part, inputs, blocks)
-            wanted[part.shard] = part.seq
+            wanted[part.shard], contents.marks_states = part.seq, part.format > 6
         elif isinstance(part, HistoryPage):
             _note_seals(contents, part)
             for record in (each for each in part.records if each.body and records.is_block(each.key)):
@@ -94,8 +101,6 @@ def _take_jobs(machine: Machine, page: JobPage, inputs: dict[int, bytes], blocks
     machine.clock, machine.names.keep, machine.stood_still = page.clock, page.keep_names, page.stood_still
     for job in (decode(data, type=Job) for data in page.jobs):
         machine.jobs[job.id] = job
-        if page.format < 7:
-            mark_old_states(job)
         if page.inputs_apart:
             put_back(job, inputs, blocks[job.id])
 

@@ -54,6 +54,11 @@ def backup(path: Path, rate: float, check: bool, allow_missing: bool, profile: s
 @gateways_option
 @replicas_option
 @click.option("--paused", is_flag=True, help="Open no round until each job is resumed.")
+@click.option(
+    "--same-workers",
+    is_flag=True,
+    help="Hand on every saved state of a backup from before 0.6.0, since no version has changed.",
+)
 def restore(
     path: Path,
     dir: Path,
@@ -63,6 +68,7 @@ def restore(
     gateways: int | None,
     replicas: int | None,
     paused: bool,
+    same_workers: bool,
 ) -> None:
     """Like `init`, but the new cluster in DIR starts with the jobs and seals in FILE.
 
@@ -83,8 +89,15 @@ def restore(
         )
 
     _clean_up_at_signals()
-    contents = restoring.restore(path, dir, init, paused)
+    contents = restoring.restore(path, dir, init, paused, same_workers)
     _tell_holes(contents)
+    for job in () if same_workers else contents.with_unmarked_states:
+        click.echo(
+            f"Note: the backup does not say which version saved the states of job {job.name!r}, so its tasks "
+            "may start afresh. If its workers are as they were, restore with --same-workers. If it was "
+            "rolled back to an earlier version while they ran, cancel its open rounds and submit them again.",
+            err=True,
+        )
     click.echo(f"Restored {_describe(contents)}.")
     say_how_to_run(dir, nodes)
 

@@ -10,7 +10,7 @@ from collections.abc import Collection
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
@@ -51,10 +51,12 @@ def _marked(asked: Queued, spec: JobSpec, version: str | None) -> Queued:
 
 
 def mark_old_states(job: Job) -> None:
-    """Before format 7, a backup does not say whose they are. They go only to workers that it always had."""
+    """Before format 7, a backup does not say whose they are. They go to the last known workers."""
+    first, is_earlier = job.first_spec, job.last_version != UNDECIDED and not any(job.early)
+    named = job.last_version if is_earlier and first.version not in (None, ANY_VERSION) else first.version
     for place, asked in enumerate(job.queue):
         known = (each for each in (asked.bound_version, job.last_version) if each != UNDECIDED)
-        job.queue[place] = _marked(asked, job.first_spec, job.first_spec.version or next(known, None))
+        job.queue[place] = _marked(asked, first, named or next(known, None))
 
 
 def rewound(machine: Machine, job: Job) -> Job:
