@@ -48,7 +48,7 @@ from tallyhouse.rounds.leading.starting.occupancy import Occupancy
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.starting.restarts import Restarts
 from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, Rival
-from tallyhouse.rounds.leading.starting.schedule import may_start
+from tallyhouse.rounds.leading.starting.schedule import last_start, may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
     has_room,
@@ -105,7 +105,7 @@ class Admission:
 
     def review(self, job: Job) -> None:
         spec = job.spec
-        if spec.every is None and job.queue and job.queue[0].is_withdrawn:
+        if (spec.every is None or not may_start(job)) and job.queue and job.queue[0].is_withdrawn:
             self.withdraw(job.id)
             if job.room > 0:
                 self._cancelled.add(job.id)
@@ -188,7 +188,7 @@ class Admission:
             withdrawn = itertools.takewhile(
                 attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
             )
-            opens += [Open(job.id, clock, 0, UNDECIDED) for _ in withdrawn]
+            opens += [Open(job.id, last_start(job, clock), 0, UNDECIDED) for _ in withdrawn]
         return opens
 
     def _join(self, line: Line, job: Job) -> None:
