@@ -157,6 +157,14 @@ def test_a_second_run_of_a_failed_seat_that_is_told_of_the_failure(history, trut
     assert ("a refusal gave a reason that was not so" in broken(history, truth)) != is_the_same_worker
 
 
+def test_a_good_run_that_is_told_of_a_later_failure(history, truth):
+    tasks = history.tasks
+    first = tasks[(tasks["flags"] == records.FAILED) & (tasks["outcome"] == Code.HANDLER_ERROR)][:1].copy()
+    first["flags"], first["sent"] = 0, first["sent"] - 0.001
+    history.tasks = np.concatenate([tasks, first])
+    assert "a refusal gave a reason that was not so" in broken(history, truth)
+
+
 def test_a_resend_with_another_outcome(history, truth):
     history.tasks["outcome"][np.flatnonzero(history.tasks["flags"] == records.RESENT)[0]] = 999
     assert broken(history, truth) == {"a resend got a different outcome": 1}

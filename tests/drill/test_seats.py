@@ -7,6 +7,7 @@ The round starts at 0 with 20 seats and a deadline of 10 s, so a lost gateway's 
 import math
 from math import inf, nan
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -52,7 +53,7 @@ class Round:
             workers=workers, fanout=fanout, other_deadline_s=other_deadline_s, deadline_s=deadline_s
         )
         self.plan = Plan(scenario.parse(text), relay=4)
-        self.troubles, self.relays_down, self.others, self.stalls = Troubles(), [], [], []
+        self.troubles, self.relays_down, self.others, self.stalls = Troubles(), [], [], [[]]
         self.spells = {each: [(session, int(each in SLOW), -9, inf)] for each in range(workers)}
         self.tasks = [(0, 1, each, each, 0.01, 0.1, 0.1, 0.15, 1, 0) for each in QUICK]
         for each in slow:
@@ -106,9 +107,12 @@ class Round:
         fleet = FleetLog(
             nodes=NODES, spells=np.array(spells, records.SPELL).tobytes(), lag_ms={}, frames_sent=0,
             identities=b"".join(records.pack_identity(each, each + 1) for each in self.spells),
-            frames_received=0, cpu_s=0, stalls=self.stalls,
+            frames_received=0, cpu_s=0,
         )  # fmt: skip
-        return Logs(fleets=[fleet], relays=[RelayLog(down=self.relays_down, lag_ms={}, cpu_s=0)])
+        first, *others = self.stalls
+        fleet.stalls = first
+        idle = [msgspec.structs.replace(fleet, spells=b"", identities=b"", stalls=each) for each in others]
+        return Logs(fleets=[fleet, *idle], relays=[RelayLog(down=self.relays_down, lag_ms={}, cpu_s=0)])
 
 
 def test_the_living_owe_their_seats_down_to_the_last_one():
@@ -258,9 +262,15 @@ def test_the_dead_owe_nothing_under_any_name():
 
 @pytest.mark.parametrize(
     ("stalls", "is_fair"),
-    [([(5, 8.1)], True), ([(4, 6), (7.5, 9.5)], True), ([(6, 8), (6.5, 8.9)], False), ([(1, 6.9)], False)],
+    [
+        ([[(5, 8.1)]], True),
+        ([[(4, 6), (7.5, 9.5)], [(3, 9.6)]], True),
+        ([[(6, 8)], [(6.5, 8.9)]], False),
+        ([[(5, 8.1)], []], False),
+        ([[(1, 6.9)]], False),
+    ],
 )
-def test_patience_is_not_counted_while_the_drills_own_fleet_stalls(stalls, is_fair):
+def test_patience_is_not_counted_while_the_drills_whole_fleet_stalls(stalls, is_fair):
     round = Round()
     round.ail(SLOW, records.GONE, 2)
     round.stalls = stalls

@@ -55,6 +55,7 @@ def make_report(
         "results_per_s": sum(row.fresh + row.late for row in rounds) / duration_s,
         "rounds": len(rounds),
         "skipped_starts": total("skipped", 0),
+        "seals_excused_by_stalls": total("seals_excused_by_stalls", 0),
         "contributions_audited": total("audited", 0),
         "relayed_share": _relayed_share(logs, duration_s),
         "frames_in_per_worker_s": _ratio(sum(log.frames_sent for log in logs.fleets), worker_s),

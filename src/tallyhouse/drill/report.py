@@ -32,6 +32,7 @@ class Report(Struct, kw_only=True):
     results_per_s: float
     rounds: int
     skipped_starts: int
+    seals_excused_by_stalls: int
     contributions_audited: int
     coordinator_cores: float | None = None
     relay_cores: float

@@ -129,8 +129,11 @@ class Ledger:
         sealed = tasks["answered"] >= self.schedule.earliest[self.origin] - CLOCK_S
         # A worker that runs a seat twice makes one contribution, which keeps its first outcome.
         contributions = name_keys(seat_keys(tasks), self.truth.ids[tasks["worker"]])
+        failures = np.flatnonzero(self.failed & self.sent)
+        failures = failures[np.argsort(tasks["sent"][failures])]
+        failed_at = np.append(tasks["sent"][failures], np.inf)[find(contributions, contributions[failures])]
         just = {
-            Code.HANDLER_ERROR: np.isin(contributions, contributions[self.failed & self.sent]),
+            Code.HANDLER_ERROR: failed_at <= tasks["sent"],
             Code.ROUND_FULL: self.job.kind.value_bytes * self.job.fanout > 1 << 20,
             Code.TOO_LARGE: self.job.kind.value_bytes > 1 << 18,
             Code.TOO_OLD: self._past_deadline(tasks, "answered") > LATE_WINDOW_S - CLOCK_S,

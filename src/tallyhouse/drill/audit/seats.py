@@ -9,7 +9,7 @@ The bounds, some of which are in vacancies.py. truth.py defines gone and due.
 - Owed: At least the unfilled seats whose task a due worker has.
 - Running: No seat whose workers have all been gone for 2 s, and no seat that never had a task.
 - Unknown: No seat whose workers have all been gone for 2 s and the patience, unless a node was lately starved
-  or under a fault. Patience is not counted while a process of the drill's own fleet stalls.
+  or under a fault. Patience is not counted while every process of the drill's own fleet stalls.
 - Waiting: At most the matching workers that are not gone and have not answered the round.
 - Unoffered: None, while more due, matching workers lack a seat than seats are waiting. Workers that could
   have been benched are left out.
@@ -87,6 +87,7 @@ class SeatBounds:
         self.deserted = self._seats(keys[deserted])
         ran_out = truth.audible_since(schedule.earliest - truth.slack_s, patience)[origin]
         self.deserted_past_patience = self._seats(keys[deserted_by(ran_out, earliest - grace)])
+        self._deserted_but_for_stalls = self._seats(keys[deserted_by(earliest - patience, earliest - grace)])
         self._tasks, self._held, self._failing, self._deserted = tasks, held, failing, deserted
 
         # A task sent to a worker that could not read it leaves no row, and any unsteady worker may be one.
@@ -122,10 +123,7 @@ class SeatBounds:
         if running > unfilled - self.deserted[at] and not self.outage[at]:
             truth = f"{self.deserted[at]} seats had no other"
             yield Broken("seats were owed by workers gone for over 2 s", truth, self._deserted)
-        elif (
-            running + seal.unknown > unfilled - self.deserted_past_patience[at]
-            and not self.patient_trouble[at]
-        ):
+        elif self._is_too_patient(seal, self.deserted_past_patience):
             truth = f"{self.deserted_past_patience[at]} had long had no worker"
             yield Broken("seats were unknown for longer than the patience", truth, self._deserted)
         if seal.failed > self.failing[at]:
@@ -134,6 +132,14 @@ class SeatBounds:
         if seal.closed_by == "exhausted" and seal.silent > self.spent[at] + self.ailing[at]:
             truth = f"{self.spent[at]} had used them all"
             yield Broken("a round gave up on seats that had attempts left", truth, ~self._failing)
+
+    def is_excused_by_stalls(self, seal: SealRecord) -> bool:
+        is_broken = self._is_too_patient(seal, self.deserted_past_patience)
+        return self._is_too_patient(seal, self._deserted_but_for_stalls) and not is_broken
+
+    def _is_too_patient(self, seal: SealRecord, deserted: Counts) -> bool:
+        most = seal.fanout - seal.fresh - deserted[seal.round]
+        return bool(seal.owed - seal.waiting > most and not self.patient_trouble[seal.round])
 
     def tell(self, number: int, witnesses: Mask) -> str:
         """A seal names no seats, so describe the round's tasks whose workers were most lately away."""
@@ -169,6 +175,7 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
             f"with {seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
             f"{seal.silent} silent, {seal.failed} failed and {seal.unoffered} unoffered"
         )
+        found.tally(seals_excused_by_stalls=bounds.is_excused_by_stalls(seal))
         if schedule.timed[at]:
             found.tally(seats_steady=bounds.held[at], seats_suspected=max(0, bounds.held[at] - seal.owed))
         for rule, truth, witnesses in bounds.faults(seal):

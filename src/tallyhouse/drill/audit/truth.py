@@ -54,6 +54,14 @@ def touches(intervals: Iterable[Interval], start: Any, end: Any) -> Mask:
     return touched
 
 
+def _common_to(lists: list[list[records.Interval]]) -> list[records.Interval]:
+    """The times that are in an interval of each list."""
+    common = lists[0] if lists else []
+    for others in lists[1:]:
+        common = [(max(a, c), min(b, d)) for a, b in common for c, d in others if max(a, c) < min(b, d)]
+    return common
+
+
 class Truth:
     def __init__(self, plan: Plan, logs: Logs, troubles: Troubles) -> None:
         self.plan = plan
@@ -62,9 +70,7 @@ class Truth:
         self.ids = np.zeros(len(plan.workers), np.uint64)
         known = np.frombuffer(b"".join(log.identities for log in logs.fleets), records.IDENTITY)
         self.ids[known["worker"]] = known["id"]
-        self._stalls = sorted(
-            (stall for log in logs.fleets for stall in log.stalls), key=lambda each: -each[1]
-        )
+        self._stalls = _common_to([log.stalls for log in logs.fleets])
         self.relays_down = [down for log in logs.relays for down in log.down]
         spells = np.frombuffer(b"".join(log.spells for log in logs.fleets), records.SPELL)
         in_session = np.isin(spells["kind"], (records.SESSION, records.RELAYED))
@@ -125,12 +131,11 @@ class Truth:
         return Spans(self._always, unwell, outstayed, self._drains, self._seen_to_end)
 
     def audible_since(self, end: Times, seconds: float) -> Times:
-        """The latest times from which the fleet has run for so long. A stall looks like lost packets."""
-        start, counted_from = end - seconds, np.inf
-        for began, ended in self._stalls:
-            until = np.minimum(min(ended, counted_from), end)
+        """The latest times from which some process of the fleet has run for so long."""
+        start = end - seconds
+        for began, ended in reversed(self._stalls):
+            until = np.minimum(ended, end)
             start = start - np.maximum(until - began, 0) * (until > start)
-            counted_from = min(counted_from, began)
         return start
 
     def last_away(self, workers: NDArray[np.uint32], before: float) -> Times:
