@@ -100,6 +100,14 @@ def test_rounds_that_open_together_are_as_those_that_open_alone(monkeypatch, odd
     assert opened() == together
 
 
+def rounds_of(record):
+    if records.is_key(record.key):
+        return [records.label_decoder.decode(record.body).round]
+    if records.is_order(record.key):
+        return records.order_decoder.decode(record.body)
+    return [records.round_of(record)]
+
+
 def without_times(record):
     if records.is_key(record.key):
         return replace(records.label_decoder.decode(record.body), expires=0)
@@ -162,6 +170,9 @@ def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, ans
         assert in_runs[key].expires == pytest.approx(record.expires, abs=65)  # a deadline, if out of order
     for seal in rest[2]:
         in_order_at = max(each.started + each.elapsed for each in rest[2] if each.round <= seal.round)
+        for record in [each for each in in_runs.values() if seal.round in rounds_of(each)]:
+            keep_s = fields.get("keep", 86_400 if record.key[4:5] == b"d" else 1e99)
+            assert record.expires >= in_order_at + keep_s - 1e-9
         kept_from = in_order_at if seal.round <= 20 else seal.started + seal.deadline
         assert in_runs[records.seal_key(1, seal.round)].expires >= kept_from + fields.get("keep", 1e99) - 1e-9
 

@@ -100,7 +100,7 @@ def test_a_gateway_describes_few_rounds_while_its_leader_is_busy_and_all_of_them
     described = sum(1 + len(each.alike) for _, report in bench.nodes["a"].reports for each in report.rounds)
     assert REPORT_ROUNDS <= described < REPORT_ROUNDS + STACK
     bench.run(0.1)
-    assert bench.labels(4 * REPORT_ROUNDS)["running"] == 2
+    assert bench.labels(4 * REPORT_ROUNDS) == {"running": 2, "unknown": 1}
 
 
 def test_jobs_take_turns_and_an_overdue_round_goes_first_in_its_job():
