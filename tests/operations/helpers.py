@@ -51,13 +51,20 @@ def job_of(client, name, fanout, **settings):
 
 
 @contextlib.contextmanager
-def restored(backup, folder, *options, names="xyz"):
+def reserved(names):
+    """An address for each node. It is its block's second, so a LocalCluster can claim it while this lasts."""
     with contextlib.ExitStack() as stack:
         blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in names}
-        nodes = [f"--node={name}={block.address}" for name, block in blocks.items()]
+        yield {name: f"127.0.0.1:{block.port + 1}" for name, block in blocks.items()}
+
+
+@contextlib.contextmanager
+def restored(backup, folder, *options, names="xyz"):
+    with reserved(names) as addresses:
+        nodes = [f"--node={name}={address}" for name, address in addresses.items()]
         run("restore", backup, folder, *nodes, "--gateways", 1, *options)
-    cluster = LocalCluster(folder)
-    try:
-        yield cluster
-    finally:
-        cluster.stop()
+        cluster = LocalCluster(folder)
+        try:
+            yield cluster
+        finally:
+            cluster.stop()

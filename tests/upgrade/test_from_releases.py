@@ -13,12 +13,11 @@ from msgspec.msgpack import decode
 import tallyhouse as th
 from tallyhouse.model.seal import digest_of
 from tallyhouse.node.local import LocalCluster
-from tallyhouse.node.ports import free_block
 from tallyhouse.replica.anchor import boot_id
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tests.operations.helpers import restored, run
+from tests.operations.helpers import reserved, restored, run
 from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
 from tests.worker.hosts import eventually, serving
@@ -28,7 +27,9 @@ WAIT_S = 30
 pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa"])
+@pytest.fixture(
+    scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa"]
+)
 def release(request):
     return request.param
 
@@ -72,15 +73,14 @@ def started(root, has_rebooted):
     """A sample's nodes, started by this release on ports that are free now."""
     for path in root.glob("*/data/clock-*"):
         set_boot(path, has_rebooted)
-    with contextlib.ExitStack() as stack:
-        blocks = {name: stack.enter_context(contextlib.closing(free_block())) for name in "abc"}
+    with reserved("abc") as addresses:
         for path in root.rglob("*.toml"):
             text = path.read_text()
-            for name, block in blocks.items():
-                text = re.sub(rf'(?m)^{name} = ".*"$', f'{name} = "{block.address}"', text)
+            for name, address in addresses.items():
+                text = re.sub(rf'(?m)^{name} = ".*"$', f'{name} = "{address}"', text)
             path.write_text('marks = "marks"\n' + text if path.name == "node.toml" else text)
-    with LocalCluster(root) as cluster:
-        yield cluster
+        with LocalCluster(root) as cluster:
+            yield cluster
     for logs in root.glob("*/data/group-1"):
         shutil.rmtree(logs)
 
