@@ -21,6 +21,7 @@ from tests.sim.system.seen import FRONT
 SLACK_S = 0.35  # between a deadline as a task states it and as the leader reckons it
 DOWN_S = 4.0  # the longest for which a rebooted machine may stay without the time
 RECOVERY_S = 5.0  # after an overload's end, in which a shard may still shed new work
+THROTTLING_INPUTS = 4
 BEHIND_S = 0.5  # a gateway or relay that has stalled for less must still be able to say who is live,
 CATCH_UP_S = 0.75  # and any must be again this long after it returns
 
@@ -93,7 +94,8 @@ def _closes_when_it_can(seen, plan, seal):
     spec, round_ = plan.spec, (seal.job_id, seal.round)
     told = {work: outcomes[0] for work, outcomes in seen.outcomes.items() if work[:2] == round_}
     receipts = sorted((at, work) for work, (at, outcome) in told.items() if outcome == seal.round)
-    final = _abstained_at(seen.assignments.get(round_, []), told) | {work.seat: at for at, work in receipts}
+    final = _abstained_at(seen, plan, seen.assignments.get(round_, []), told)
+    final |= {work.seat: at for at, work in receipts}
     most, ready = share(max(spec.floor, spec.quorum), seal.fanout), math.inf
     for count in range(most, len(receipts) + 1) if spec.close in ("auto", "quorum") and not spec.wave else ():
         votes = [seen.sent[work].value for _, work in receipts[:count]]
@@ -110,12 +112,21 @@ def _closes_when_it_can(seen, plan, seal):
         yield f"a round stayed open: it could close at {ready:.3f}; {story.of_seal(seen, seal)}"
 
 
-def _abstained_at(tasks, told):
-    """By seat with an abstention: when every worker that was given it had its outcome."""
+def _abstained_at(seen, plan, tasks, told):
+    """By seat with an abstention: when every worker that was given it had its outcome, or had lost it."""
     final = {work.seat: at for work, (at, outcome) in told.items() if outcome == "abstained"}
-    for work in [task.work for task in tasks if task.work.seat in final]:
-        final[work.seat] = max(final[work.seat], told.get(work, [math.inf])[0])
+    for task in [task for task in tasks if task.work.seat in final]:
+        ended_at = told[task.work][0] if task.work in told else _known_lost_at(seen, plan, task)
+        final[task.work.seat] = max(final[task.work.seat], ended_at)
     return final
+
+
+def _known_lost_at(seen, plan, task):
+    """When its worker had died or given it up, and could no longer be awaited."""
+    deaths = [span.start for span in seen.absences[task.work.worker] if span.end == math.inf]
+    known_at = min([task.dropped_at, task.expired_at, *deaths]) + LIVE_S
+    waits = Evidence(seen).waits(task.work.worker, plan)
+    return max([known_at, *(end for start, end in waits if start <= known_at)])
 
 
 def _schedule(seen, plan, before, seal):
@@ -193,8 +204,8 @@ def _awaiting_workers(seen, fleet, plan, number):
 
 
 def _other_reasons_to_wait(seen, plan):
-    """The job was paused, the cluster was in trouble, or it could not yet tell which workers exist."""
-    reasons = [(span.start, span.end) for span in plan.pauses]
+    """The job was paused or throttled, or the cluster was in trouble or could not yet count its workers."""
+    reasons = [(span.start, span.end) for span in plan.pauses] + _throttled(seen, plan)
     reasons += [(at, at + ELECTION_S) for at in seen.elections]
     reasons += [(v.end, v.end + PROMPT_S) for visits in seen.visits.values() for v in visits]
     reasons += [span for trouble in seen.relay_trouble for span in unsettled_by(trouble, plan.patience_s)]
@@ -207,6 +218,13 @@ def _other_reasons_to_wait(seen, plan):
                 end += min(ended - began, BLACKOUT_S) * (trouble.undone_at < ended and began < end)
             reasons.append((trouble.start, end))
     return reasons
+
+
+def _throttled(seen, plan):
+    """From when tasks of several of its inputs had asked to retry."""
+    rounds = [tasks for (job, _), tasks in seen.assignments.items() if job == plan.id]
+    asked = [min((task.rests[0][0] for task in tasks if task.rests), default=math.inf) for tasks in rounds]
+    return [(at, math.inf) for at in sorted(asked)[THROTTLING_INPUTS - 1 :]]
 
 
 def live_count(seen):

@@ -35,7 +35,7 @@ By the grounds in evidence.py, each count of seats is held to these bounds:
 - running: At most the seats given to workers that were heard in the last 2 s.
 - waiting: At most the matching workers heard in the last 2 s that have no seat in the round, and none beside
   a worker that has been idle for 1.5 s.
-- unknown: Two for each worker whose patience may still run, unless the cluster was lately in trouble or a
+- unknown: One for each worker whose patience may still run, unless the cluster was lately in trouble or a
   worker was reconnecting.
 - silent, failed: At most the seats whose tasks left a gateway; at most those that were answered badly.
 - unoffered: None whose task left a well gateway 0.5 s before, unless its worker handed it back.

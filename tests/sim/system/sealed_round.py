@@ -242,7 +242,9 @@ class SealedRound:
             and one.expired_at > self.at
             and self.evidence.surely_heard(one.work.worker, self.at)
         }
-        return [worker for worker in self._maybe_matching() if worker not in seated and self._may_be_live(worker)]
+        return [
+            worker for worker in self._maybe_matching() if worker not in seated and self._may_be_live(worker)
+        ]
 
     def _maybe_matching(self):
         has_version = self.plan.spec.version or self.seal.version or self.assignments
@@ -302,7 +304,9 @@ class SealedRound:
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
         if self._may_lack_names():
             seats |= self.open_seats - self._surely_taken()
-        seated = {work.worker for work in self.fresh} | {one.work.worker for one in tasks if one.work.seat in seats}
+        seated = {work.worker for work in self.fresh} | {
+            one.work.worker for one in tasks if one.work.seat in seats
+        }
         return len(seats) + len(awaited - seated)
 
     def _has_cause_for_doubt(self, most_s=math.inf):

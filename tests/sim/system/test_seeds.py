@@ -53,6 +53,12 @@ def test_no_promise_breaks_among_tens_of_workers(seed):
     simulate(seed, workload="crowd")
 
 
+@pytest.mark.parametrize("mix", [None, "roll-outs"])
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 75))])
+def test_no_promise_breaks_among_judges_that_retry_abstain_and_are_rolled_out(seed, mix):
+    simulate(seed, workload="judges", mix=mix)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_every_seal_is_whole_while_only_the_coordinator_fails(seed):
