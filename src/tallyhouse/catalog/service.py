@@ -51,7 +51,8 @@ class CatalogService:
         return encode((FORMAT, batch)) if batch else None
 
     def apply(self, entry: bytes, now: float) -> None:
-        replies = [self._reply(command) for command in _unpack(entry, list[Command])]
+        self.catalog.format, commands = _unpack(entry, list[Command])
+        replies = [self._reply(command) for command in commands]
         proposed, self._proposed = self._proposed, []
         for done, reply in zip(proposed, replies, strict=bool(proposed)):
             done(reply)
@@ -64,7 +65,7 @@ class CatalogService:
         return lambda: encode((FORMAT, copy))
 
     def restore(self, data: bytes, now: float) -> None:
-        self.catalog = Catalog(_unpack(data, Stored))
+        self.catalog = Catalog(_unpack(data, Stored)[1])
         self.needs_purge = True
 
     def disown(self, epoch: int, next_epoch: int) -> None:
@@ -100,8 +101,8 @@ class CatalogService:
             return error
 
 
-def _unpack(data: bytes, kind: type[T]) -> T:
+def _unpack(data: bytes, kind: type[T]) -> tuple[int, T]:
     version, body = decode(data, type=tuple[int, Raw])
     if version not in (1, 2, 3, 4, 5, 6, FORMAT):
         raise Invalid(f"the catalog is stored in format {version}, and this release reads {FORMAT}")
-    return decode(body, type=kind)
+    return version, decode(body, type=kind)

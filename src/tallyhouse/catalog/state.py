@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.catalog import layout
 from tallyhouse.catalog.commands import (
+    FORMAT,
     Adopt,
     ClaimFounding,
     Command,
@@ -26,7 +27,7 @@ from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import Conflict, NotFound, Overloaded, Unavailable
 from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.teams import own_name
+from tallyhouse.model.teams import fits, own_name
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.api import (
     UNKNOWN_ROLE,
@@ -68,9 +69,11 @@ class Stored(Struct):
 class Catalog:
     def __init__(self, stored: Stored) -> None:
         self.stored = stored
+        self.format = FORMAT  # of the entry that is being applied
         self.audit = AuditLog(stored.audit)
         self._loads: Counter[int] = Counter()  # by shard
         self._counts: Counter[int] = Counter()
+        self._team_counts: Counter[tuple[int, str]] = Counter()
         for job in stored.jobs.values():
             self._tally(job, 1)
 
@@ -175,7 +178,7 @@ class Catalog:
         shards = [
             shard
             for shard in range(1, len(stored.view.groups))
-            if shard not in stored.view.founding and self._counts[shard] < limits.JOBS
+            if shard not in stored.view.founding and self._has_room(shard, call.spec.team)
         ]
         if not shards or stored.last_job == LAST_JOB:
             if call.seen is not None:  # or a late copy could make the job that was refused
@@ -194,6 +197,11 @@ class Catalog:
         )
         self._tally(job, 1)
         return job
+
+    def _has_room(self, shard: int, team: str) -> bool:
+        """Before format 7 there is no reserve."""
+        total = self._counts[shard] + 1
+        return fits(self._team_counts[shard, team] + 1 if self.format > 6 else total, total, limits.JOBS)
 
     def _expect_excess(self, shard: int) -> None:
         """A new job may outweigh its definition too. Otherwise a burst of them would all go to one shard."""
@@ -264,3 +272,4 @@ class Catalog:
     def _tally(self, job: Listing, sign: int) -> None:
         self._loads[job.shard] += sign * job.load
         self._counts[job.shard] += sign
+        self._team_counts[job.shard, job.spec.team] += sign

@@ -30,9 +30,14 @@ def sees_worker(viewer: Viewer, team: str) -> bool:
     return viewer in (None, team) or team == SHARED
 
 
-def has_little(held: int, total: int, limit: int, reserve: float = RESERVE) -> bool:
+def has_little(held: float, total: float, limit: int, reserve: float = RESERVE) -> bool:
     """Whether the holder of this part of the total may go past the limit. It leaves more than it takes."""
     return held <= (limit * (1 + reserve) - total) / 2
+
+
+def fits(held: float, total: float, limit: int) -> bool:
+    """Whether a team may hold this part of this total: within the limit, or else in its reserve."""
+    return total <= limit or has_little(held, total, limit)
 
 
 def listed_name(team: str, name: str) -> str:

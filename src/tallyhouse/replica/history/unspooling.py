@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import NotLeader, Unavailable
 from tallyhouse.model.explaining.progress import Progress
-from tallyhouse.model.teams import has_little
+from tallyhouse.model.teams import fits
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated.entry import Command, Unspool
 from tallyhouse.rounds.replicated.jobs import Jobs
@@ -30,6 +30,7 @@ STEP_JOBS = 16
 READ_BYTES = 256 << 10  # of blocks, that are decoded in one turn of the loop
 AHEAD_SHARE = 0.5  # of the inputs that a job may queue in memory, under which it gets more
 RESERVE_BYTES = 1024 * limits.MIB  # of disk, which spools leave free
+SMALL_SHARE = 8  # the part of the rest that a team may spool, however much others have
 
 LOST = Queued(b"", None, b"", is_withdrawn=True)
 
@@ -41,10 +42,11 @@ def spool_refusal(jobs: Jobs, archive: Archive, team: str, fullest: tuple[int, s
     free_bytes, node = fullest
     spools = [jobs[job_id].spool for job_id in jobs.spools.jobs]
     count = sum(map(len, spools))
-    own = sum(len(jobs[job_id].spool) for job_id in jobs.spools.jobs if jobs[job_id].spec.team == team)
-    if count >= limits.SHARD_SPOOLED_INPUTS and not has_little(own, count, limits.SHARD_SPOOLED_INPUTS):
+    own = [jobs[job_id].spool for job_id in jobs.spools.jobs if jobs[job_id].spec.team == team]
+    if not fits(sum(map(len, own)) + 1, count + 1, limits.SHARD_SPOOLED_INPUTS):
         return f"its shard has {count:,} inputs queued on disk"
-    if free_bytes < RESERVE_BYTES + sum(spool.size_bytes for spool in spools):
+    all_bytes, own_bytes = (sum(spool.size_bytes for spool in each) for each in (spools, own))
+    if free_bytes < RESERVE_BYTES + min(all_bytes, own_bytes * SMALL_SHARE):
         return f"node {node} has only {free_bytes >> 20:,} MiB of disk free"
     return "its leader's disk is behind" if archive.is_behind else ""
 

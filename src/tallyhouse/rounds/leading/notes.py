@@ -4,7 +4,7 @@ import math
 from collections import Counter, deque
 
 from tallyhouse import limits
-from tallyhouse.model.teams import has_little
+from tallyhouse.model.teams import fits
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
 from tallyhouse.rounds.replicated.entry import Entry
@@ -88,9 +88,8 @@ class Notes:
 
     def _fits(self, job: int, more: int) -> bool:
         of_team, total = self._of_teams[self._team(job)] + more, self._total + more
-        return self._held[job] + more <= limits.JOB_STATE_BYTES and (
-            total <= limits.SHARD_STATE_BYTES or has_little(of_team, total, limits.SHARD_STATE_BYTES)
-        )
+        of_job = self._held[job] + more
+        return of_job <= limits.JOB_STATE_BYTES and fits(of_team, total, limits.SHARD_STATE_BYTES)
 
     def _team(self, job: int) -> str:
         return self._machine.jobs[job].spec.team

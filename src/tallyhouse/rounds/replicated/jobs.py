@@ -26,7 +26,7 @@ from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BY
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.records import key_label, label_of
-from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of
+from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of, job_fits
 from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
@@ -50,7 +50,7 @@ class Jobs(dict[int, Job]):
         self.originals = Originals()
         self.held, self.spools = HeldInputs(), spools.Spools()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
-        self.seats_held = 0  # by the rounds in memory
+        self.team_seats: Counter[str] = Counter()  # of the rounds in memory
         self.seats: Counter[int] = Counter()  # the same, by job
         self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
         self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
@@ -78,7 +78,7 @@ class Jobs(dict[int, Job]):
                     f"job {job.name!r} exists with another definition: {job.spec.differences(call.spec)}"
                 )
             return job
-        if len(self) >= limits.JOBS and (self.format < 4 or self._count_undeleted() >= limits.JOBS):
+        if len(self) >= limits.JOBS and not job_fits(self.values(), call.spec.team, self.format):
             raise Overloaded(f"the shard holds {limits.JOBS:,} jobs; delete some, or add nodes")
         check_spec(call.spec, call.input)
         start = clock + delay_of(call.start_in)
@@ -300,9 +300,6 @@ class Jobs(dict[int, Job]):
         for action in call.actions:
             self.audit.record(call.author, action, job.name, spec.team, job.id)
         return job
-
-    def _count_undeleted(self) -> int:
-        return sum(job.state != "deleted" for job in self.values())
 
     def _withdraw(self, job: Job, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> None:
         """Each input keeps its round's number, which a caller may be waiting on. A key is left as it was."""

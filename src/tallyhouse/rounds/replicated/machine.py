@@ -102,7 +102,7 @@ class Machine:
 
     @property
     def seats_held(self) -> int:
-        return self.jobs.seats_held
+        return self.jobs.team_seats.total()
 
     def survivors(self, term: int) -> Survivors:
         """For a leader of this term, whether or not its first entry has been applied."""
@@ -209,7 +209,7 @@ class Machine:
         self._count(job_id, round_.spec, 1, are_sealed=False)
 
     def _count(self, job_id: int, spec: JobSpec, rounds: int, are_sealed: bool) -> None:
-        self.jobs.seats_held += spec.fanout * rounds
+        self.jobs.team_seats[spec.team] += spec.fanout * rounds
         self.jobs.seats[job_id] += spec.fanout * rounds
         if are_sealed:
             self.jobs.unretired[job_id] += rounds
@@ -456,7 +456,7 @@ class Machine:
         """Empties the list. No lookup can have missed a round that has no label."""
         if rounds:
             seats = sum([each.spec.fanout for each in rounds])
-            self.jobs.seats_held -= seats
+            self.jobs.team_seats[job.spec.team] -= seats
             self.jobs.seats[job.id] -= seats
             self.jobs.unretired[job.id] -= len(rounds)
             job.retired = max(job.retired, max([each.key for each in rounds]) & 0xFFFFFFFF)

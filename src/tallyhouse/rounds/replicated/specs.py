@@ -1,4 +1,7 @@
-"""A job's definition as a change leaves it, and how large an input it allows."""
+"""A job's definition as a change leaves it, how large an input it allows, and whether a new job fits."""
+
+from collections import Counter
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -6,6 +9,8 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.teams import fits
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.calls import ChangeJob
 
 
@@ -54,3 +59,10 @@ def delay_of(start_in: float) -> float:
     if not abs(start_in) < 1e9:
         raise Invalid(f"a start {start_in} seconds from now is out of range")
     return max(0.0, start_in)
+
+
+def job_fits(jobs: Iterable[Job], team: str, format: int) -> bool:
+    """Before format 4 deleted jobs count too, and before format 8 there is no reserve."""
+    counts = Counter(job.spec.team for job in jobs if format < 4 or job.state != "deleted")
+    total = counts.total() + 1
+    return fits(counts[team] + 1 if format > 7 else total, total, limits.JOBS)

@@ -7,6 +7,7 @@ from tallyhouse.errors import Overloaded
 from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.teams import RESERVE, fits, has_little
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job, load_of
 
@@ -36,7 +37,8 @@ def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
     """Refuse a job, or a change from `old`, that would take the shard past what one process can lead."""
     more = load_of(new, ROUND_SEATS) - (load_of(old, ROUND_SEATS) if old else 0)
     load = sum(load_of(spec, ROUND_SEATS) for spec in jobs)
-    if more > 0 and load + more > SHARD_SEATS_PER_S:
+    own = sum(load_of(spec, ROUND_SEATS) for spec in jobs if spec.team == new.team)
+    if more > 0 and not fits(own + more, load + more, SHARD_SEATS_PER_S):
         raise Overloaded(
             f"the shard's jobs ask for {load:,.0f} seats a second and this one for {more:,.0f} more, "
             f"counting {ROUND_SEATS} more for each round; the limit is {SHARD_SEATS_PER_S:,}. "
@@ -47,8 +49,11 @@ def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
 def memory_refusal(jobs: Jobs, job: Job, opening: int = 0) -> str:
     """Why the job may open no round, after so many that it is about to. Those that hold little go on."""
     more = opening * job.spec.fanout
-    held, total = jobs.seats[job.id] + more, jobs.seats_held + more
-    if total <= SEATS_HELD // 2 or held <= (SEATS_HELD - total) // SMALL_SHARE:
+    held, total = jobs.seats[job.id] + more, jobs.team_seats.total() + more
+    if total <= SEATS_HELD // 2:
+        return ""
+    has_reserve = has_little(jobs.team_seats[job.spec.team] + more, total, SEATS_HELD)
+    if held <= (SEATS_HELD * (1 + RESERVE * has_reserve) - total) // SMALL_SHARE:
         return ""
     return (
         f"job {job.name!r} holds {held:,} seats open to fresh or late work, and its shard {total:,} of at "
