@@ -49,6 +49,7 @@ def test_neither_repeats_nor_a_busy_team_push_out_anothers_events():
         log = AuditLog(log.events) if number == MOST_EVENTS else log
         log.record(Author("busy", 2.0 + number), "created", f"job {number}", "rl", 3 + number)
         log.record(Author("busy", 2.0 + number), "changed input of", "steering", "rl", 2)
-    first, *_, last = log.events
-    assert (len(log.events), first.token) == (MOST_EVENTS, "quiet")
+    total, first, *_, last = log.events
+    assert (len(log.events), first.token) == (MOST_EVENTS + 1, "quiet")
+    assert (total.token, total.action, total.count) == ("busy", "created", MOST_EVENTS + 2)
     assert (last.count, last.first, last.time) == (2 * MOST_EVENTS, 2.0, 1.0 + 2 * MOST_EVENTS)

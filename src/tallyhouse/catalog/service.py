@@ -51,7 +51,8 @@ class CatalogService:
         return encode((FORMAT, batch)) if batch else None
 
     def apply(self, entry: bytes, now: float) -> None:
-        self.catalog.format, commands = _unpack(entry, list[Command])
+        version, commands = _unpack(entry, list[Command])
+        self.catalog.follow_format(version)
         replies = [self._reply(command) for command in commands]
         proposed, self._proposed = self._proposed, []
         for done, reply in zip(proposed, replies, strict=bool(proposed)):

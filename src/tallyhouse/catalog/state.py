@@ -77,6 +77,9 @@ class Catalog:
         for job in stored.jobs.values():
             self._tally(job, 1)
 
+    def follow_format(self, version: int) -> None:
+        self.format, self.audit.keeps_totals = version, version > 6
+
     def apply(self, command: Command) -> Any:
         """The reply. A command that raises has changed nothing that a caller can see."""
         stored, view = self.stored, self.stored.view

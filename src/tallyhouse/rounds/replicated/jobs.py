@@ -218,7 +218,7 @@ class Jobs(dict[int, Job]):
         self.held.add(job_id, -self.held.cost_of_asked(asked))
 
     def follow_format(self, version: int) -> None:
-        self.format, self.held.spares_teams = version, version > 6
+        self.format, self.held.spares_teams, self.audit.keeps_totals = version, version > 6, version > 7
         if self.held.record_bytes != self._record_bytes:
             self.recount()
 
