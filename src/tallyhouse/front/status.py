@@ -18,14 +18,14 @@ from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 WAIT_S = 0.25
 
 
-async def survey(router: Router, wait_s: float = WAIT_S) -> Survey:
+async def survey(router: Router, wait_s: float = WAIT_S, viewer: Viewer = None) -> Survey:
     links = dict(router.mesh.links)
-    polls = (router.poll(link, ReplicaState(), ReplicaStatus, wait_s) for link in links.values())
+    polls = (router.poll(link, ReplicaState(viewer=viewer), ReplicaStatus, wait_s) for link in links.values())
     return {key: status for key, status in zip(links, await asyncio.gather(*polls), strict=True) if status}
 
 
 async def read_status(router: Router, viewer: Viewer) -> Status:
-    replicas, waiting = await asyncio.gather(survey(router), read_waiting(router, viewer))
+    replicas, waiting = await asyncio.gather(survey(router, viewer=viewer), read_waiting(router, viewer))
     if viewer is not None:
         for status in replicas.values():
             _confine(status, viewer)
@@ -46,7 +46,7 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
 
 
 def _confine(status: ReplicaStatus, team: str) -> None:
-    """Leaves the replica's health and load, and only this team's rounds."""
+    """Leaves the replica's health, and only this team's rounds."""
     own = status.seals.get(team)
     status.still_listed, status.seals = {}, {team: own} if own else {}
     status.counters = {name: count for name, count in status.counters.items() if name not in COUNTERS}

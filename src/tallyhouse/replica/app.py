@@ -8,6 +8,7 @@ from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.consensus.service import Service
 from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import View
 from tallyhouse.replica.host import Host
 from tallyhouse.wire.calls import JobCall, ReplicaStatus
@@ -78,7 +79,7 @@ class App:
     def go_on_without(self, gone: list[str]) -> None:
         """An operator has given up these nodes' replicas."""
 
-    def describe(self, status: ReplicaStatus) -> None:
+    def describe(self, status: ReplicaStatus, viewer: Viewer) -> None:
         """Fill in its own fields."""
 
     def note_jam(self, jam: str) -> None:

@@ -13,6 +13,7 @@ from tallyhouse.config.profile import PROFILES
 from tallyhouse.consensus.ballot import EPOCH_SHIFT, epoch
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.liveness.listing import DESERTED_S
+from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.wire.api import CountLive, ReadView, TokenInfo
@@ -94,7 +95,7 @@ class CatalogApp(App):
             return self.service.catalog.audit.events
         return await self.through_log(lambda done: self.service.submit(call, done))
 
-    def describe(self, status: ReplicaStatus) -> None:
+    def describe(self, status: ReplicaStatus, viewer: Viewer) -> None:
         now = monotonic()
         links = (link for link in self._opened if now - link.heard < DESERTED_S)
         status.gateway_nodes = sorted(

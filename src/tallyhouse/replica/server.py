@@ -181,7 +181,7 @@ class Server(Handler):
             return None
         member = self.host.status()
         status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm)
-        self.app.describe(status)
+        self.app.describe(status, call.viewer)
         return status
 
     def _view_changed(self, view: View) -> None:

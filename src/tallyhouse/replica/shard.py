@@ -15,7 +15,7 @@ from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
 from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
 from tallyhouse.model.job import JobInfo
-from tallyhouse.model.teams import listed_name, sees_job
+from tallyhouse.model.teams import Viewer, listed_name, sees_job
 from tallyhouse.replica import withdrawn
 from tallyhouse.replica.anchor import Anchor, check_clock
 from tallyhouse.replica.app import App, Replica
@@ -319,17 +319,18 @@ class ShardApp(App):
                 return not is_late and self.archive.healer.abandon_gaps(call.gone)
         return await self.archive.answer(call)
 
-    def describe(self, status: ReplicaStatus) -> None:
+    def describe(self, status: ReplicaStatus, viewer: Viewer) -> None:
         machine = self.service.machine
         status.whole = self.archive.whole and not (self.archive.has_strays or self.service.is_astray)
         status.alarm = status.alarm or self.archive.alarm or self._disks.own_refusal
-        status.jobs = sum(not job.ended for job in machine.jobs.values())
-        status.load = sum(job.load for job in machine.jobs.values())
+        seen = [job for job in machine.jobs.values() if sees_job(viewer, job.spec.team)]
+        status.jobs, status.load = sum(not job.ended for job in seen), sum(job.load for job in seen)
         status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
-        gauges: dict[str, float] = {"open_rounds": len(machine.open), "seats_held": machine.seats_held}
+        gauges: dict[str, float] = {"open_rounds": sum(job.open_count for job in seen)}
+        gauges["seats_held"] = machine.seats_held if viewer is None else machine.jobs.team_seats[viewer]
         if leader := self.service.leader:
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
-            gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs
+            gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs(viewer)
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
         status.seals = self.service.seal_totals
 

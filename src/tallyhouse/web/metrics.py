@@ -93,7 +93,10 @@ async def get_metrics(x: Exchange) -> bytes:
         with contextlib.suppress(ValueError):  # OpenSSL takes some certificates that `cryptography` refuses
             for certificate, expiry in expiries(*certificates).items():
                 samples.add("certificate_expiry_time_seconds", expiry, certificate=certificate)
-    for (operation, code), count in sorted(site.answered.items()):
+    answered = site.answered
+    if x.viewer is not None:
+        answered = site.answered_teams[x.viewer] + site.answered_teams[Exchange.claims.team]
+    for (operation, code), count in sorted(answered.items()):
         samples.add("http_requests_total", count, operation=operation, code=code)
     samples.add("http_connections", len(site.connections.open))
     samples.add("http_held_bytes", site.load.held_bytes)

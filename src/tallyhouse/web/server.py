@@ -70,6 +70,7 @@ class Web:
         finally:
             connection.answered()
             self.site.answered[name, response.status] += 1
+            self.site.answered_teams[x.claims.team][name, response.status] += 1
         if not trusted or not request.content.is_eof():
             response.force_close()
         if trusted:

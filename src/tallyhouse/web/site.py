@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine
 from functools import lru_cache, partial
 from typing import Any, Generic, TypeVar
@@ -58,6 +58,7 @@ class Site:
         self.connections = Connections()
         self.stalls = self.connections.stalls
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
+        self.answered_teams: dict[str, Counter[tuple[str, int]]] = defaultdict(Counter)
         self.jobs: dict[
             JobName, tuple[JobInfo, float]
         ] = {}  # and when each was found, which takes two commits

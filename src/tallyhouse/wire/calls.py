@@ -362,6 +362,8 @@ class Recall(Call, kw_only=True):
 class ReplicaState(Call, kw_only=True):
     """ReplicaStatus, from any replica."""
 
+    viewer: Viewer = None  # whose jobs, open rounds and seats it counts
+
 
 class ReplicaStatus(Struct, kw_only=True):
     group: int

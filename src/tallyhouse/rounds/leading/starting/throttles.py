@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 
 from tallyhouse.model.outcome import Code
+from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.rounds.leading.closing.samples import end_of_error
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.quiet import QuietRound
@@ -39,10 +40,9 @@ class Throttles:
         self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
         self._tidied_at = -math.inf
 
-    @property
-    def slowed_jobs(self) -> int:
-        jobs = self._machine.jobs
-        return sum(bool(self.slowdown(jobs[job_id])) for job_id in self._by_job if job_id in jobs)
+    def slowed_jobs(self, viewer: Viewer) -> int:
+        jobs = filter(None, map(self._machine.jobs.get, self._by_job))
+        return sum(bool(self.slowdown(job)) for job in jobs if sees_job(viewer, job.spec.team))
 
     def paces(self, job: Job) -> bool:
         """Whether each of its inputs may have to wait for the last."""
