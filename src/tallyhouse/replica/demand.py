@@ -2,10 +2,11 @@
 
 import bisect
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterator, Sequence
 from random import Random
 
+from tallyhouse import limits
 from tallyhouse.errors import NotFound
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.job import JobSpec, Need
@@ -56,11 +57,32 @@ class Arrivals:
         return self._marks[after - 1][1] if after else None
 
 
+class Uses:
+    """When each job was last asked to change, by which a front judges a request that was held on its way.
+
+    Any may have been just before the term began.
+    """
+
+    def __init__(self, clock: float) -> None:
+        self._known_since = clock
+        self._last: OrderedDict[int, float] = OrderedDict()  # by job, the oldest first
+
+    def note(self, job: int, clock: float) -> None:
+        self._last[job] = clock
+        self._last.move_to_end(job)
+        if len(self._last) > limits.JOBS:
+            _, self._known_since = self._last.popitem(last=False)
+
+    def quiet_s(self, job: int, clock: float) -> float:
+        return clock - self._last.get(job, self._known_since)
+
+
 class Demand:
     """One term's. Times are on the shard's clock, and a wait counts from the start of the term at most."""
 
     def __init__(self, leader: Leader, machine: Machine, surroundings: Surroundings, clock: float) -> None:
         self.leader = leader
+        self.uses = Uses(clock)
         self._machine, self._began = machine, clock
         self._offers = Offers(
             machine, leader.sessions, leader.fleet, surroundings, leader.rounds.shelf, Random()

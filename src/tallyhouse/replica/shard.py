@@ -73,6 +73,7 @@ from tallyhouse.wire.calls import (
     ReadEvents,
     ReadInputs,
     ReadPage,
+    ReadQuiet,
     ReadSeals,
     ReadWaiting,
     Recall,
@@ -234,6 +235,8 @@ class ShardApp(App):
     async def _answer(self, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
             self._demand.note_call(call.job, self._clock())
+        if self._demand and isinstance(call, Submit | SubmitMany | ChangeJob | CreateJob):
+            self._demand.uses.note(call.job, self._clock())
         match call:
             case ReadSeals():
                 return await self._reads.seals(call)
@@ -268,6 +271,9 @@ class ShardApp(App):
                 return None
             case ReadCount():
                 return await self._intake.count(call.job)
+            case ReadQuiet():
+                await self._barrier()
+                return self._leaders_demand().uses.quiet_s(call.job, self._clock())
             case TakeTurn():
                 await self._intake.job(call.job)
                 await self._turns.take(call)

@@ -1,6 +1,7 @@
 """One HTTP connection. Outside an authorised request it always has a timer running, and is cut at its end."""
 
 import asyncio
+from time import monotonic
 from typing import Any
 
 from aiohttp import web
@@ -17,6 +18,7 @@ STRANGERS = 512  # connections that have shown no token yet; one more pushes out
 GREET_S = 5.0  # to show a token, and to read a last reply
 IDLE_S = 60.0  # between a connection's requests
 LINGER_S = 1.0  # spent discarding a refused body, so that its sender gets to see the refusal
+HELD_S = 1.0  # a pause in a request's arrival, in which its sender may have given up
 FIRST_LINE_BYTES = 8192  # room for the longest job's name, key and version, percent-encoded
 LINE_BYTES = 4096
 HEADERS = 48
@@ -47,6 +49,9 @@ class Connection(web.RequestHandler):
         )
         self._others = others
         self._arrival: float | None = None
+        self.began = monotonic()  # of its present request. The first begins with the connection.
+        self.was_held = False  # that request, by the network or its sender
+        self._read_at: float | None = self.began  # None between requests
         self._holder: Token | None = None
         self._timer: asyncio.TimerHandle | None = None
 
@@ -54,6 +59,7 @@ class Connection(web.RequestHandler):
         super().connection_made(transport)
         assert self.transport
         self._socket = self.transport  # aiohttp forgets it while a close still waits for the peer to read
+        self._note_progress()  # with TLS, the handshake is over
         others = self._others
         others.open.add(self)
         others.strangers[self] = None
@@ -70,6 +76,7 @@ class Connection(web.RequestHandler):
     def data_received(self, data: bytes) -> None:
         """aiohttp would go on parsing after bad HTTP, and keep each further read in an error."""
         self._arrival = self.arrival
+        self._note_progress()
         if not self._messages or isinstance(self._messages[-1][0], RawRequestMessage):
             super().data_received(data)
 
@@ -80,7 +87,15 @@ class Connection(web.RequestHandler):
 
     def answered(self) -> None:
         if not self._messages:  # which may have come along with that request
-            self._arrival = None
+            self._arrival, self._read_at, self.was_held = None, None, False
+
+    def _note_progress(self) -> None:
+        now = monotonic()
+        if self._read_at is None:
+            self.began = now
+        elif now - self._read_at > HELD_S:
+            self.was_held = True
+        self._read_at = now
 
     def keep(self, token: Token) -> None:
         """An authorised request begins, and watches the time itself. A proxy's may differ in their tokens."""

@@ -34,6 +34,7 @@ CHUNK_BYTES = 64 << 10
 T = TypeVar("T")
 
 _STUCK = "the answer took too long"
+_MIGHT_UNDO = "so it might undo a later one; send it again if you still want it"
 
 
 def _only_adds(call: Forwarded) -> bool:
@@ -54,6 +55,7 @@ class Exchange:
         self.response = web.StreamResponse(headers=HEADERS)
         self.between_writes = True  # no write was left half done
         self.is_stream = False
+        self._is_overtaken = False
         self._held_bytes = 0
         self._large: large.Rendered | None = None  # what `large.MARK` stands for in the next write
         self._large_cleanup = contextlib.AsyncExitStack()
@@ -93,13 +95,16 @@ class Exchange:
         self.site.load.resize(self.claims, self._held_bytes, 0)
         self._held_bytes = 0
 
+    def note_overtaken(self, began: float) -> None:
+        """Its job was used while it was held on its way."""
+        self._arrival, self._is_overtaken = min(self._arrival, began), True
+
     def check_prompt(self) -> None:
         """Before each step that could undo a later request."""
+        if self._is_overtaken:
+            raise Unavailable(f"the job was used while this request was held up on its way, {_MIGHT_UNDO}")
         if self.site.stalls.has_held_up(self._arrival):
-            raise Unavailable(
-                "this node stood still while the request waited, so it might undo a later one; "
-                "send it again if you still want it"
-            )
+            raise Unavailable(f"this node stood still while the request waited, {_MIGHT_UNDO}")
 
     async def ask(self, call: ApiCall) -> Any:
         return await self.site.front.answer(self.token, call)

@@ -1,7 +1,9 @@
 """Operations on jobs. Each docstring here and in `seals` is its operation's description."""
 
+import math
 from collections.abc import Awaitable, Callable
 from functools import wraps
+from time import monotonic
 from typing import Any
 
 from msgspec import to_builtins
@@ -11,7 +13,9 @@ from msgspec.structs import replace
 from tallyhouse.errors import NotFound
 from tallyhouse.model.job import JobInfo
 from tallyhouse.web.exchange import Exchange
-from tallyhouse.wire.api import UNSEEN, AllJobs, DeleteJob, OpenJob
+from tallyhouse.wire.api import UNSEEN, AllJobs, DeleteJob, Forward, OpenJob, ReadAudit
+from tallyhouse.wire.calls import ReadQuiet
+from tallyhouse.wire.transport.link import decoder
 
 INFO_BYTES = 600  # roughly, of one job
 
@@ -44,6 +48,20 @@ def on_job(operation: Callable[[Exchange, JobInfo], Awaitable[Any]]) -> Operatio
         return await operation(x, job)
 
     return run
+
+
+async def judge_held(x: Exchange, began: float) -> None:
+    """For a request that paused on its way. It could undo nothing if its job has not been used since.
+
+    If there is no such job, one of that name may have come and gone.
+    """
+    try:
+        job = await find(x)
+        quiet_s = decoder(float).decode(await x.ask(Forward(shard=job.shard, call=ReadQuiet(job=job.id))))
+    except NotFound:
+        quiet_s = 0.0 if await x.ask(ReadAudit(job=x.path.job, limit=1)) else math.inf
+    if quiet_s < monotonic() - began:
+        x.note_overtaken(began)
 
 
 async def list_jobs(x: Exchange) -> bytes:

@@ -14,6 +14,7 @@ from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
 from tallyhouse.web.exchange import UNREAD_S, Exchange
+from tallyhouse.web.jobs import judge_held
 from tallyhouse.web.openapi import describe
 from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
 from tallyhouse.web.routes import API, Route, choose, fixed
@@ -60,7 +61,7 @@ class Web:
             else:
                 response.force_close()
             x.path, x.query = route.arguments(raw_path, raw_query)
-            await self._run(route, x)
+            await self._run(route, x, connection)
             last_s = UNREAD_S  # the end of its reply may still be waiting here
         except TallyhouseError as error:
             traceback.clear_frames(error.__traceback__)  # or a cycle keeps a refused body for long
@@ -87,13 +88,15 @@ class Web:
         except Unauthorized as error:
             raise Refused(error, 403) from None
 
-    async def _run(self, route: Route, x: Exchange) -> None:
+    async def _run(self, route: Route, x: Exchange, connection: Connection) -> None:
         async with x.bounded():
             try:
                 if route.role:
                     self._authorized.add(x)
                 if route.body:
                     await x.read(route.body)
+                if route.role == "submitter" and connection.was_held:
+                    await judge_held(x, connection.began)
                 answer = await route.operation(x)
                 if answer is not None:
                     await x.reply(answer if isinstance(answer, bytes) else encode(answer), route.media)

@@ -30,6 +30,7 @@ from tallyhouse.wire.calls import (
     ReadDetails,
     ReadInputs,
     ReadPage,
+    ReadQuiet,
     ReadSeals,
     ReplicaStatus,
     Submit,
@@ -54,6 +55,7 @@ Forwarded = (
     | FindVersions
     | ChangeJob
     | ReadCount
+    | ReadQuiet
     | TakeTurn
     | DescribeJob
     | DescribeRound

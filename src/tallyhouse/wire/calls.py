@@ -230,6 +230,10 @@ class ReadCount(JobCall, kw_only=True):
     """int: how many changes the job has had, for `seen`. It may be out of date, which is safe."""
 
 
+class ReadQuiet(JobCall, kw_only=True):
+    """float: for how many seconds nobody has asked to create or change the job, or submitted to it."""
+
+
 class TakeTurn(JobCall, kw_only=True):
     """int: as ReadCount. Other clients' changes then wait for so long, or until this comes again with 0."""
 
@@ -411,6 +415,7 @@ ShardCall = (
     | ConfirmUnlisted
     | ConfirmJob
     | ReadCount
+    | ReadQuiet
     | TakeTurn
     | DescribeJob
     | DescribeRound

@@ -1,0 +1,85 @@
+"""A request that the network held, on a connection that was left open, undoes no later one."""
+
+import contextlib
+import json
+import socket
+import time
+
+import pytest
+
+import tallyhouse as th
+from tests.web.api import JOB, ROUNDS, Api
+from tests.web.test_limits import rest
+
+pytestmark = pytest.mark.slow
+
+
+def request_of(api, method, path, body, job):
+    data = json.dumps(body)
+    head = f"{method} {path.format(job=job)} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {api.token}"
+    return f"{head}\r\nConnection: close\r\nContent-Length: {len(data)}\r\n\r\n{data}".encode()
+
+
+@contextlib.contextmanager
+def held(cluster, *request, sent=0):
+    """All but its first `sent` bytes arrive after the block. The list then gets its status."""
+    api, status = Api(cluster), []
+    data = request_of(api, *request)
+    with socket.create_connection(api.where, 20) as connection:
+        connection.sendall(data[:sent])
+        time.sleep(1.5)
+        yield status
+        connection.sendall(data[sent:])
+        status.append(int(rest(connection).split()[1]))
+
+
+@pytest.mark.parametrize("sent", [0, 20, -1])
+def test_a_change(shared, crew, sent):
+    job = crew.job(th.Sum())
+    with held(shared, "PATCH", JOB, {"state": "paused"}, job.name, sent=sent) as status:
+        job.resume()
+    assert (job.info().state, status) == ("running", [503])
+
+
+def test_a_replace(shared, crew):
+    job = crew.job(th.Sum(), paused=True)
+    with held(shared, "POST", ROUNDS, {"key": "k", "input": 1, "replace": True}, job.name):
+        job.submit(2, key="k", replace=True)
+    assert job.info().submitted == 1
+
+
+def test_a_cancel(shared, crew):
+    job = crew.job(th.Sum(), paused=True, deadline=0.1)
+    with held(shared, "POST", JOB + "/cancel", {}, job.name, sent=-1):
+        later = job.submit(0, key="k")
+    job.resume()
+    assert not later.result(20).cancelled
+
+
+def test_a_create(shared, client, crew):
+    with held(shared, "PUT", JOB, {"spec": crew.definition({"type": "sum"})}, crew.handler, sent=-1):
+        client.job(crew.handler, **crew.definition(th.Sum())).delete()
+    assert crew.handler not in [job.name for job in client.jobs()]
+
+
+def test_a_delete(shared, client, crew):
+    with held(shared, "DELETE", JOB, {}, crew.handler):
+        later = client.job(crew.handler, **crew.definition(th.Sum()))
+    assert later.info().state == "running"
+
+
+def test_a_slow_sender_is_obeyed_where_it_can_undo_nothing(shared, crew):
+    def is_obeyed(*request, meanwhile=lambda: None):
+        """A stall or an election on a crowded machine also gives a 503."""
+        for _ in range(5):
+            with held(shared, *request, sent=-1) as status:
+                meanwhile()
+            if status != [503]:
+                break
+        return status == [200]
+
+    job = crew.job(th.Sum())
+    assert is_obeyed("PUT", JOB, {"spec": crew.definition({"type": "sum"})}, crew.handler + "-new")
+    assert is_obeyed("PATCH", JOB, {"state": "paused"}, job.name)
+    assert is_obeyed("POST", ROUNDS, {"key": "k", "input": 1}, job.name, meanwhile=lambda: job.submit(2))
+    assert is_obeyed("POST", ROUNDS, {"key": "k", "input": 3, "replace": True}, job.name)
