@@ -1,4 +1,8 @@
-"""Which nodes hold which replicas, and the steps from one layout to the next."""
+"""Which nodes hold which replicas, and the steps from one layout to the next.
+
+One shard, the **companion**, is kept on the catalog's nodes. So in any split, the side that can give a new
+job its name also has a shard for it.
+"""
 
 from collections import Counter
 from collections.abc import Mapping, Set
@@ -57,7 +61,8 @@ def step(
     shards = plan.wanted_shards() if view.shards is None else view.shards
     plan.vacate(absent)
     plan.found_again(stalled)
-    plan.spread_replicas()  # before new shards fill a new node, so that it relieves the jobs that exist
+    plan.accompany_catalog()
+    plan.spread_replicas(shards)  # before new shards fill a new node, so that it relieves the jobs that exist
     plan.add_shards(shards)
     held = {node for nodes in (*plan.groups, *plan.retiring.values()) for node in nodes}
     nodes = {name: info for name, info in view.nodes.items() if not info.leaving or name in held | crowded}
@@ -105,10 +110,12 @@ class _Plan:
         return sum(node in self._up or self._held[node] > 0 for node in _staying(self._nodes))
 
     def add_shards(self, wanted: int) -> None:
-        size = len(self.groups[CATALOG])
-        while len(self._takers) >= size and len(self.groups) < min(wanted + 1, GROUPS):
+        while self._may_add(wanted):
             self.founding.append(len(self.groups))
             self.groups.append(self._founders(len(self.groups)))
+
+    def _may_add(self, wanted: int) -> bool:
+        return len(self._takers) >= len(self.groups[CATALOG]) and len(self.groups) < min(wanted + 1, GROUPS)
 
     def found_again(self, stalled: Set[int]) -> None:
         """A first election needs every founder. The shard has no jobs yet, so others can start it afresh."""
@@ -121,30 +128,53 @@ class _Plan:
 
     def _founders(self, group: int) -> list[str]:
         nodes = sorted(self._takers, key=self._held.__getitem__)[: len(self.groups[CATALOG])]
+        theirs = set(self.groups[CATALOG])
+        if theirs <= set(self._takers) and theirs not in map(set, self.groups[1:]):
+            nodes = list(self.groups[CATALOG])
         self._held.update(nodes)
         self.born[group] = self._version
         return nodes
 
     def vacate(self, absent: Set[str]) -> None:
         """A group is never sound with a node that is dead or cannot join, so those do not wait for that."""
+        companion = self._nearest_catalog()[0]
         for group, nodes in enumerate(self.groups):
             given_up = absent & set(self.joining.get(group, ()))
             for node in [node for node in nodes if self._nodes[node].leaving or node in given_up]:
                 spare = [other for other in self._takers if other not in nodes]
                 may_be_stuck = node not in self._up or node in self.joining.get(group, ())
+                if group == companion:
+                    spare = [other for other in spare if other in self.groups[CATALOG]] or spare
                 if spare and (group in self._movable or may_be_stuck):
                     self._move(group, node, min(spare, key=self._burden))
 
-    def spread_replicas(self) -> None:
-        """Only their numbers call for a move, since it copies history. Load picks which one moves."""
-        held = self._held
+    def accompany_catalog(self) -> None:
+        group, theirs = self._nearest_catalog()[0], self.groups[CATALOG]
+        targets = [node for node in theirs if node in self._takers and node not in self.groups[group]]
+        sources = [node for node in self.groups[group] if node not in theirs]
+        if targets and sources and {CATALOG, group} <= self._movable & self._sound:
+            self._move(group, max(sources, key=self._burden), targets[0])
+
+    def _nearest_catalog(self) -> list[int]:
+        """The shards that have most of its nodes."""
+        theirs = set(self.groups[CATALOG])
+        shared = [len(theirs.intersection(nodes)) for nodes in self.groups]
+        most = max(shared[1:])
+        return [group for group in range(1, len(shared)) if shared[group] == most]
+
+    def spread_replicas(self, wanted: int) -> None:
+        """Only their numbers call for a move, since it copies history. Load picks which one moves.
+
+        The companion stays, unless a new shard is about to take its place.
+        """
+        held, has_heir = self._held, self._may_add(wanted)
         shards = (self._movable & self._sound) - {CATALOG}
         for group in sorted(shards, key=lambda group: (-self._loads.get(group, 0), group)):
             nodes = self.groups[group]
             source = max(nodes, key=self._burden)
             spare = [node for node in self._takers if node not in nodes]
             target = min(spare, key=self._burden, default=source)
-            if held[source] - held[target] > 1:
+            if held[source] - held[target] > 1 and (has_heir or self._nearest_catalog() != [group]):
                 self._move(group, source, target)
 
     def _burden(self, node: str) -> tuple[int, float]:

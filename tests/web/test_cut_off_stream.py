@@ -1,0 +1,24 @@
+import contextlib
+import time
+
+import pytest
+
+import tallyhouse as th
+from tallyhouse.node.local import LocalCluster
+from tallyhouse.web.exchange import KEEP_ALIVE_S
+from tests.promises.network import Network
+from tests.web.api import JOB, Api, events
+
+
+@pytest.mark.slow
+def test_a_stream_ends_with_an_error_when_its_node_is_cut_off_from_the_others(tmp_path):
+    cluster = LocalCluster(tmp_path, shards=1, gateways=1)
+    with contextlib.closing(Network(cluster)) as network, cluster, th.connect(cluster.profile()) as client:
+        client.job("j", handler="h", aggregate=th.Sum(), fanout=1, deadline=1)
+        streams = [Api(cluster, node=name)("GET", JOB + "/events", job="j") for name in "abc"]
+        for stream in streams:
+            next(events(stream))
+        network.cut((one, other) for one in "abc" for other in "abc" if one != other)
+        cut_at = time.monotonic()
+        assert all(b"event: error" in stream.read() for stream in streams)
+        assert time.monotonic() - cut_at < KEEP_ALIVE_S / 2
