@@ -40,7 +40,7 @@ def slots_held(bench, workers, work_s, seconds=6):
 
 
 def assert_equal_shares(one, others):
-    assert one + others > 0.75 * 48 and 0.4 < one / (one + others) < 0.6, (one, others)
+    assert one + others > 0.9 * 48 and min(one, others) > 0.9 * max(one, others), (one, others)
 
 
 @pytest.mark.slow
@@ -84,3 +84,35 @@ def test_a_team_with_long_tasks(shard, fanout):
         return 0.2 if task.job == "j1" else 0.5 if task.seat else 2
 
     assert_equal_shares(*slots_held(bench, workers, work_s))
+
+
+@pytest.mark.slow
+def test_three_teams():
+    bench = Bench(shards=2, team="quick", fanout=1, deadline=60)
+    bench.job(2, shard=2, team="slow", fanout=1, deadline=60)
+    bench.job(3, team="third", fanout=2, deadline=60)
+    workers = hire(bench)
+    for job in 1, 2, 3:
+        bench.submit(1500 // job, job=job)
+    one, others = slots_held(bench, workers, lambda task: {"j1": 0.2, "j2": 2, "j3": 0.7}[task.job])
+    assert one + others > 0.9 * 48 and 0.9 < 2 * one / others < 1.1, (one, others)
+
+
+@pytest.mark.slow
+def test_many_lines_do_not_each_fill_the_gateways_queue_while_gateways_lag():
+    bench = Bench(shards=2, team="one", fanout=1, deadline=60)
+    for job, handler in enumerate(HANDLERS[:12], 2):
+        bench.job(job, shard=1 + job % 2, team="many", handler=handler, fanout=1, deadline=60)
+    workers = hire(bench)
+    for job in range(1, 14):
+        bench.submit(500 if job == 1 else 60, job=job)
+    slots_held(bench, workers, lambda task: 0.5 + task.round % 5 / 20, seconds=2)
+
+    def opened():
+        return sum(job.opened for shard in bench.shards.values() for job in shard.machine.jobs.values())
+
+    before = opened()
+    for node in bench.nodes.values():
+        node.lag()
+    bench.run(0.6)
+    assert opened() - before < 13

@@ -44,10 +44,9 @@ from tallyhouse.rounds.leading.starting import rivals
 from tallyhouse.rounds.leading.starting.arrears import Arrears
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
-from tallyhouse.rounds.leading.starting.occupancy import Occupancy
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.starting.restarts import Restarts
-from tallyhouse.rounds.leading.starting.rivals import ALONE, Announcer, Crowd, Rival
+from tallyhouse.rounds.leading.starting.rivals import ALONE, UNSEEN, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import last_start, may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
@@ -58,6 +57,7 @@ from tallyhouse.rounds.leading.starting.slots import (
     needed_of,
     seats_lacking,
 )
+from tallyhouse.rounds.leading.starting.team_shares import TeamShares
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
@@ -86,8 +86,8 @@ class Admission:
     ) -> None:
         self._arrears, self._surroundings = arrears, surroundings
         self._jobs, self._fleet, self._overload, self._must_wait = machine.jobs, fleet, overload, must_wait
-        self._occupancy = Occupancy(machine)
         self._lines: dict[Need, Line] = {}
+        self._shares = TeamShares(machine, self._lines)
         self._places: dict[int, int] = {}  # of the jobs in line; a line skips any other entry for a job
         self._serials = itertools.count()
         self._aside: set[int] = set()  # jobs that are out of line for now: see `_stands_aside`
@@ -130,6 +130,7 @@ class Admission:
 
     def open_queued(self, clock: float) -> list[Open]:
         self._clock = clock
+        self._shares.begin(self._opened_by_job, clock)
         for job in [self._jobs[job_id] for job_id in self._aside]:
             if not self._stands_aside(job, clock):
                 self._aside.remove(job.id)
@@ -232,8 +233,11 @@ class Admission:
         line.is_contested, line.claimed_since = bool(others), min(line.claimed_since, clock)
         is_weighed = others or self._fleet.cells.are_allowed
         weight = self._waiting_weight(line, priority) if is_weighed else head.spec.weight
-        line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
-        line.claims, held = [], self._held(head, need, others)
+        if any(supply.claims for *_, supply in parts):
+            line.set_stride(line.jobs[0][0], rivals.team_stride(Claim(need, priority, weight=weight), others))
+            demands = [self._demand.get(part.untimed, Demand()) for _, part, _ in parts]
+            self._shares.measure(head, others, demands, sum(supply.room[-1] for *_, supply in parts))
+        line.claims, held = [], self._shares.held(head) if line.stride else 0.0
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
             is_short = seats_lacking(specs[tag], supply, demand, supply.room) > 0
@@ -243,13 +247,6 @@ class Admission:
             seats = needed_of(specs[tag], supply) if is_short or saves else 0
             claim = Claim(part, priority, head.id, turn, line.lead(head.spec), saves, weight, seats)
             line.claims.append(self._with_demand(replace(claim, held=held)))
-
-    def _held(self, job: Job, need: Need, others: list[Rival]) -> float:
-        if all(rival.claim.need.team == job.spec.team for rival in others):
-            return 0.0
-        demand = self._demand.get(need.untimed, Demand())
-        seats = self._occupancy.slots(job.spec, self._opened_by_job, self._clock)
-        return max(0.0, seats - demand.untried - demand.blocked)
 
     def _with_demand(self, claim: Claim) -> Claim:
         demand = self._demand.get(claim.need.untimed, Demand())
@@ -285,6 +282,8 @@ class Admission:
         One whose claim was left out among many keeps its own clock near theirs.
         """
         others, spec, untried = self._rivals_of(job, need), job.spec, self._demand[need.untimed].untried
+        if not others and line and line.stride and not self._is_seen(job, need):
+            return [], UNSEEN
         if not others:
             return [], self._unheard_of(job, need, untried, needed)
         turn, lead = -math.inf, 0.0
@@ -298,9 +297,8 @@ class Admission:
                 turn = min(line.turn(rank), rivals.last_turn(others, spec.priority) + 2 * lead)
                 line.advance(rank, turn - line.turn(rank))
         place = turn if lead and not self._is_new(job) else math.inf
-        held = self._held(job, need, others)
-        own = Claim(need, spec.priority, job.id, place, untried=untried, seats=needed, held=held)
-        others = rivals.by_holdings(own, others)
+        own = Claim(need, spec.priority, job.id, place, untried=untried, seats=needed)
+        others = self._shares.in_order(job, own, others)
         return rivals.ahead_of(others, spec.priority, turn, lead), rivals.crowd_of(others, own)
 
     def _unheard_of(self, job: Job, need: Need, untried: int, needed: int) -> Crowd:
@@ -344,7 +342,7 @@ class Admission:
         """After it has opened so many rounds, if it can open another."""
         spec = job.spec
         line.shares.served(rank)
-        self._occupancy.started(spec, count)
+        self._shares.occupancy.started(spec, count)
         line.advance(rank, spec.fanout * count * line.stride)
         line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout * count)
         self._started = max(self._started, line.started)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.starting.occupancy import Average
 from tallyhouse.rounds.leading.starting.slots import QUEUE_S, Flow
 from tallyhouse.wire.mesh import Claim
 
@@ -27,6 +28,9 @@ class Line:
     started: float = 0.0  # a virtual time, by which lines take turns when few rounds may start
     pass_at: float = 0.0  # when next to look for jobs that can pass it
     stride: float = 0.0  # see rivals.team_stride. Unless it is 0, a turn is its offset alone.
+    unseated: Average = field(default_factory=Average)  # its seats that have no worker yet
+    pool: Average = field(default_factory=Average)  # the slots that its team and its rivals' share
+    surplus: Average = field(default_factory=Average)  # that its team holds, over those teams' mean
 
     def turn(self, rank: Rank) -> float:
         return (0.0 if self.stride else rank.start) + self.clock_offsets.get(-rank.negated_priority, 0.0)

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 from statistics import fmean
 
 import numpy as np
@@ -14,8 +15,24 @@ from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 SAMPLE_ROUNDS = 64  # about so many, whose seats are looked at
 ROUND_S = 1e-6  # for which a count will do, for each open round,
 JOB_S = 20e-6  # and for each job
-TRANSIT_S = 0.05  # that a seat is unanswered but holds no slot, as its result is on its way
+TRANSIT_ENTRIES = 1.25  # for which a seat looks unanswered but holds no slot, as its result is on its way,
+MOST_GAP_S = 0.15  # counting each as at most this
 RATE_S = 1.0  # over which the seats that start are averaged
+
+
+@dataclass(slots=True)
+class Average:
+    """Of about the last RATE_S, or of all its time if that is less."""
+
+    value: float = 0.0
+    _since: float = math.inf
+    _at: float = math.inf
+
+    def add(self, sample: float, clock: float) -> None:
+        self._since = min(self._since, clock)
+        span_s = min(RATE_S, clock - self._since)
+        self.value += (sample - self.value) * (min(1.0, (clock - self._at) / span_s) if span_s else 1.0)
+        self._at = clock
 
 
 class Occupancy:
@@ -23,7 +40,12 @@ class Occupancy:
         self._machine = machine
         self._seats: dict[Need, float] = {}  # unanswered ones, by untimed need
         self._rates: dict[Need, float] = {}  # seats a second
-        self._counted_at = self._good_until = -math.inf
+        self._gap_s = Average()  # between entries
+        self._counted_at = self._good_until = self._entry_at = -math.inf
+
+    def note_entry(self, clock: float) -> None:
+        self._gap_s.add(min(MOST_GAP_S, clock - self._entry_at), clock)
+        self._entry_at = clock
 
     def started(self, spec: JobSpec, count: int) -> None:
         if (need := spec.need.untimed) in self._seats:
@@ -34,8 +56,8 @@ class Occupancy:
         """With seats that have no worker yet. `opening` has each job's rounds in the entry being made."""
         if clock > self._good_until:
             self._count(opening, clock)
-        need = spec.need.untimed
-        return self._seats.setdefault(need, 0.0) - self._rates.get(need, 0.0) * TRANSIT_S
+        need, transit_s = spec.need.untimed, TRANSIT_ENTRIES * self._gap_s.value
+        return self._seats.setdefault(need, 0.0) - self._rates.get(need, 0.0) * transit_s
 
     def _count(self, opening: Counter[int], clock: float) -> None:
         machine, unanswered = self._machine, self._sample()

@@ -49,6 +49,7 @@ class Crowd(NamedTuple):
 
 
 ALONE = Crowd()
+UNSEEN = Crowd(wanting=ALL_SLOTS)  # other teams, while gateways lag. They may have filled the queue there.
 
 
 def rivals_in(supply: Supply) -> list[Rival]:
@@ -102,29 +103,38 @@ def team_stride(own: Claim, rivals: Iterable[Rival]) -> float:
     return teams[own.need.team].weight / own.weight if teams else 0.0
 
 
-def by_holdings(own: Claim, rivals: list[Rival]) -> list[Rival]:
+def holdings(own: Claim, rivals: Iterable[Rival]) -> dict[str, float]:
+    return {name: team.held for name, team in _teams(own, rivals).items()}
+
+
+def by_holdings(own: Claim, rivals: list[Rival], untold: float, pool: float, surplus: float) -> list[Rival]:
     """With the first turn for teams that hold clearly fewer slots, and the last for those with more.
 
-    The own team's seats that are on their way count twice, as others still count those slots as theirs.
+    team_shares.py explains the corrections. Slots that seats are on their way to still look free.
     """
     teams = _teams(own, rivals)
     if not teams:
         return rivals
-    ours, mates = teams[own.need.team], (own, *_peers(rivals, own.priority))
-    held = ours.held + 2 * sum(claim.untried for claim in mates if claim.need.team == own.need.team)
+    ours, all_held = teams[own.need.team], sum(team.held for team in teams.values())
+    held = ours.held + untold + surplus
+    taken = max(0.0, untold) + sum(claim.untried for claim in _peers(rivals, own.priority))
 
     def placed(claim: Claim) -> Claim:
         if claim.priority != own.priority or not claim.job or claim.need.team == own.need.team:
             return claim
         theirs = teams[claim.need.team]
+        if pool:
+            half = (pool - all_held + ours.held + theirs.held) / 2
+            if held + own.seats <= half and 2 * theirs.widest <= half:
+                return replace(claim, turn=math.inf)
+            theirs = theirs._replace(held=min(theirs.held, max(0.0, pool - held)))
         slack = max(ours.widest, theirs.widest, LEVEL_SHARE * min(held, theirs.held))
         if abs(theirs.held - held) <= slack:
             return claim
         if theirs.held > held:
             return replace(claim, turn=math.inf)
-        return replace(
-            claim, turn=-math.inf, saves=claim.saves and claim.saves + math.ceil(held - theirs.held)
-        )
+        saves = claim.saves and claim.saves + math.ceil(held - theirs.held + taken)
+        return replace(claim, turn=-math.inf, saves=saves)
 
     return [Rival(placed(claim), room) for claim, room in rivals]
 
