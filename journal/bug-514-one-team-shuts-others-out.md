@@ -9,12 +9,21 @@
 | So could a shard's saved states and queues. | They were shared only by job. | The same reserve. In memory, each team has 4 MiB of it. | `test_shared_shard.py` |
 | A token with `--max-priority 0` drove its team's job of priority 9. | Only a priority that a call named was checked. | The shard checks the job's own, for any call that adds work. | `test_highest_priority.py` |
 | `/metrics` gave any team all teams' seals, results and times. So did the counters in `status`. | They were kept only by shard. | They are also kept by team. | `test_own_metrics.py` |
+| One team could use up a shard's jobs, periodic seats, open seats and disk for queues. | Each had one bound for all. | The same reserve, in the catalog too. Shards share a disk, so there a team's reserve is an eighth of what is free. | `test_reserves.py` |
+| With 2,048 events, a token pushed out the record of its own delete, and its team mates' events. | The busiest team lost its oldest. | The action that one token has done most gives way, and joins a total that stays. | `test_flooded_audit.py` |
+| Every team saw each shard's counts of jobs, open rounds and seats, and each node's of requests. | They were counted only in all. | They are counted for the viewer. | `test_own_metrics.py` |
 
 The reserve lies beyond each limit, so that a lone team can still use all that the manual states.
 
-**Left as they are.**
-- The limits on jobs, on seats and on disk space, and a gateway's connections, are not divided by team.
-- `serve --trust-view` takes an operator's word for a view. It needs the node's folder, which holds the secret that signs every token, so no check could bind that operator.
-- A secret of no known shape or name cannot be told from other text in a handler's error.
+**What no fix can do.**
+- `serve --trust-view` takes an operator's word for a view that names no cluster. A foreign one can be byte for byte what the lost catalog last made, and its replicas' logs may lack that entry.
+  The option needs the node's folder, which holds the secret that signs every token. The `recover` that follows puts back every revocation in the surviving log: see the last test in `tests/catalog/test_recovered.py`.
+- A secret of no known shape or name cannot be told from other text in a handler's error. Only dropping the errors would hide it.
+- A deleted job's name stays in the audit log, since that must say what was deleted.
+- A bounded log cannot name the subjects of unboundedly many events. A token that deletes thousands of jobs leaves their number and times, and only the latest names.
 
-**Cost.** With several teams, a front or a shard may hold a quarter more. The room for inputs in memory holds from shard format 7. A reader with no team no longer gets other teams' totals. Speed was not measured.
+**Not tried.** The disk that sealed rounds take, and a gateway's connections, are not divided by team. The first needs history to count bytes by team, and a quota that stops a lone team before its disk is full.
+`tests/known/test_514_what_is_left.py` shows it, and the first two above.
+
+**Cost.** With several teams, a front or a shard may hold a quarter more. The room for inputs in memory holds from shard format 7, and that for jobs, and the audit's totals, from shard format 8 and catalog format 7.
+A reader with no team no longer gets other teams' totals or counts. Speed was not measured.

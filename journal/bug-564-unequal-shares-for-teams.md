@@ -11,10 +11,27 @@
 **Wrong guesses.** The cut at 32 claims was first blamed for the second row, but all 31 lines' claims fitted. Counting a line's open seats as held gave the quick team only a third of the slots, as many of its seats are on their way to a worker or back.
 Leaving out seats on their way let the slow team take every free slot in one entry. So they count against their own team, and not for its rivals. Once a team's 48 lines were let go together, each took the same 14 free slots, so they now allow for each other.
 
-**What is left.** On real processes and a busy host, the quick team and the team with one job each get about 41%, not half. On an overloaded host the quick team got 32% to 35%, and so missed the tester's bar of 35% in two runs of three.
-Shares between teams in a cluster that is divided into cells were not tried.
-A higher priority with a wide round and a tight deadline still gets half of the slots: see [bug 168](bug-168-shares-and-waits.md).
+## From 40% to half
+
+After those fixes the weaker team still got only 32% to 41% on real processes. A log of each start showed why.
+
+| Cause | Fix, in `starting/team_shares.py` |
+| --- | --- |
+| The slow team took 24 of 32 slots while an old claim said that the quick one held 32. | No rival holds more than the team leaves of the pool. |
+| Seats on their way counted twice against the quick team, so it waited for the slow one, which waited for it. | A team counts its seats in one way, for itself and for others. Within its half it waits for no rival with narrow rounds. |
+| A result was taken to be on its way for 50 ms, however slowly the shard logged. | That time follows the gap between entries. |
+| A team's ten lines on a shard all started on the same news. | They count each other's starts at once. A surplus that remains is paid back. |
+| While gateways lagged, lines saw no rivals, and each filled the queue there. | A line that had rivals of another team then takes only free slots. |
+
+Capping by the pool alone made it worse, at 35% and 28%, since results on their way made the pool read 37.
+On the bench, teams now differ by under a twentieth, and three teams get a third each.
+
+**What is left.** A round that needs most of the pool cannot be halved: with 10 seats on 12 slots, its team held 7.5 and the other 4.5, as before. Cells were not tried.
+
+**A higher priority with a wide round and a tight deadline** still gets half of the slots. [Bug 168](bug-168-shares-and-waits.md) has three attempts, and no new one was made, since no rule can keep all the promises.
+Its next round needs slots that lower tasks free one by one, over about 2 s. Either those stand idle for longer than the 0.75 s for which an input with free slots may be kept waiting, or the round starts first and spends a third of its deadline waiting, or the lower priority gets them.
 
 **Test.** `tests/seats/test_team_shares.py`.
 
-**Cost.** Two fields in link protocol 7. Beside a team with long tasks, about 6% of the slots stand idle on the bench while they are saved. The CPU of counting was not measured, and is spent only while teams contend or past 32 claims.
+**Cost.** Two fields in link protocol 7. On the bench about 1% of the slots stand idle. On three crowded cores, two teams with 31 jobs ran about a tenth fewer tasks than one earlier run on a quiet host; the two were not compared under equal load.
+The CPU of counting was not measured, and is spent only while teams contend or past 32 claims.

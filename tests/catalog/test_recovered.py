@@ -117,3 +117,13 @@ def test_a_shard_that_is_laid_out_afresh_is_founded_afresh():
     group.do(Reshape(view=replace(VIEW, version=2, founding=[3], born={3: 2})))
     assert group.do(ClaimFounding(group=3, node="a", nonce=b"slow", born=1)) == []
     assert group.do(ClaimFounding(group=3, node="a", nonce=b"new", born=2)) == list("abc")
+
+
+def test_a_recovery_keeps_the_logs_revocations_whatever_view_the_operator_trusted():
+    app = CatalogApp(Mock(mesh=SimpleNamespace(view=replace(VIEW, version=9)), links=set()))
+    app.service.catalog.apply(Adopt(view=replace(VIEW, version=2, revoked=["leaked"]), tokens=[]))
+    app.service.lead(3 << EPOCH_SHIFT, 0)
+    app.flush()
+    app.service.apply(app.service.propose(0), 0)
+    view = app.service.catalog.stored.view
+    assert (epoch(view.version), view.revoked) == (3, ["leaked"])
