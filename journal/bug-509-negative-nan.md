@@ -8,8 +8,15 @@
 
 **Fix.** An input whose NaNs are all plain is also sent with the hash that it would have if they were all negative, as arithmetic makes them on x86.
 
-**What is left.** An old input that mixed signs, or had a payload, is found only by that very input. The key holds just a hash, and there are too many twins to try.
+That left an input with NaNs of both signs. If a key has a seal from before format 4 and no round with the call's hash, the leader now tries up to 8,192 mixes of signs, on a thread.
+Those with the fewest changes of sign are first, so it finds any mix of 13, one odd NaN among 90, and two long columns.
 
-**Tests.** `tests/client/test_odd_arguments.py`, and `tests/known/test_509_mixed_nans.py` for what is left.
+**Weighed and dropped.** Giving the call the stored hash. A retry would then be sealed with a hash that its driver does not know, and `map` would submit it for ever. The old round takes the call's hash instead.
 
-**Cost.** The sender decodes and encodes once more an input that may hold a NaN, and a batch of inputs with NaNs is not logged in columns. Not measured.
+**What is left.** The key holds just a hash, and each NaN doubles the mixes, so no search can cover them all. An input that was sealed only after the upgrade is not searched for,
+since its reader checks that seal against its own two hashes. Both get a clear `Conflict`, and the very input still finds its round.
+
+**Tests.** `tests/client/test_odd_arguments.py` and `test_old_nans.py`, and `tests/known/test_509_scattered_nans.py` for what is left.
+
+**Cost.** The sender decodes and encodes once more an input that may hold a NaN, and a batch of inputs with NaNs is not logged in columns. A changed input with a NaN reads its key's seals,
+and for an old key hashes up to 64 MiB. Not measured.

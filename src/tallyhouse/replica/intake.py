@@ -27,6 +27,7 @@ from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.replica.history import keys, questions
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.disks import Disks
+from tallyhouse.replica.history.nan_twins import with_twins_alike
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
@@ -290,8 +291,8 @@ class Intake:
         self, job: Job, call: Submit, found: dict[bytes, Asked], checked: int, refusals: _Refusals
     ) -> Step:
         """`found` has the latest rounds of its label and of its request."""
-        last = found.get(label_of(call))
-        call = _with_known_hash(call, last) if call.raw_hash else call
+        last, has_nans = found.get(label_of(call)), bool(call.raw_hash)
+        call = _with_known_hash(call, last) if has_nans else call
         command = CheckedSubmit(call, checked)
         if own := _own_round(call, found):
             return _repeated(call, own)
@@ -302,7 +303,7 @@ class Intake:
         try:
             if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
                 call = replace(call, replace=False, retry=False, instead_of=0)
-            best, rounds = await self._round_for(job, call, key, last)
+            best, rounds = await self._round_for(job, call, key, last, has_nans)
             if best is not None and call.only_finds:
                 call = replace(call, replace=False)  # it still shares a round that has yet to settle
             if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
@@ -337,7 +338,7 @@ class Intake:
         return self._leader().refusal(job) or (self._lack_of_workers(job, call) if call.needs_workers else "")
 
     async def _round_for(
-        self, job: Job, call: Submit, key: str, last: Asked
+        self, job: Job, call: Submit, key: str, last: Asked, has_nans: bool
     ) -> tuple[Asked | None, list[Asked]]:
         """And the key's rounds. Earlier ones are read only if they could change the outcome."""
         input_hash = input_hash_of(call)
@@ -349,6 +350,8 @@ class Intake:
             if best and best.has_grade and not questions.is_unbound(best):
                 return best, rounds
         rounds = await read(last)
+        if has_nans:
+            rounds = await with_twins_alike(self._archive, call, rounds)
         await self._await_judges(job, call, _graders(job, rounds))
         judges = self._judges(job, call)
         best = questions.round_for(call, input_hash, judges, rounds)
