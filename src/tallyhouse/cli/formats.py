@@ -32,7 +32,7 @@ def read_records(data: bytes, suffix: str, layout: Layout) -> tuple[str, list[Re
     format = layout.format or named
     if format == "parquet":
         check_options(format, layout)
-        return format, _parquet_records(data)
+        return format, _parquet_records(data, layout.fields)
     try:
         text = decode_text(data, layout.encoding).removesuffix(END_OF_FILE)
     except Invalid as error:
@@ -77,9 +77,9 @@ def check_options(format: str, layout: Layout) -> None:
         raise Invalid(f"it is read as {format}, and --records is for JSON")
 
 
-def _parquet_records(data: bytes) -> list[Record]:
+def _parquet_records(data: bytes, fields: Collection[str]) -> list[Record]:
     try:
         from tallyhouse.cli.parquet import parquet_records
     except ImportError:
         raise Invalid("reading Parquet needs pyarrow: pip install 'tallyhouse[parquet]'") from None
-    return parquet_records(data)
+    return parquet_records(data, fields)

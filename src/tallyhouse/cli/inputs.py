@@ -43,6 +43,7 @@ class Input(NamedTuple):
     key: str
     value: Any
     data: bytes  # the value, encoded
+    row_numbers: dict[str, int] | None = None  # that were left out of the value
 
 
 def file_options(command: F) -> F:
@@ -114,6 +115,11 @@ def read_inputs(
     return inputs
 
 
+def with_row_numbers(inputs: Iterable[Input], key_field: str | None) -> list[Input]:
+    records = [Record(each.place, each.value | each.row_numbers) for each in inputs]
+    return list(_Keying("parquet", key_field, None).inputs(records))
+
+
 class LargeInputs:
     """Its first piece is checked in full, and the rest are skimmed. Each pass reads the file again."""
 
@@ -181,7 +187,7 @@ class _Keying:
         self._copies: Counter[int] = Counter()
 
     def inputs(self, records: list[Record]) -> Iterator[Input]:
-        for place, record, name in records:
+        for place, record, name, row_numbers in records:
             try:
                 value = record if self._input_field is None else _field(record, self._input_field)
                 if self._is_json:
@@ -193,7 +199,7 @@ class _Keying:
                     key = self._hashed(data) if name is None else _key(name)
             except ValueError as error:
                 raise Invalid(f"{place}: {error}") from None
-            yield Input(place, key, value, data)
+            yield Input(place, key, value, data, row_numbers if self._input_field is None else None)
 
     def _hashed(self, data: bytes) -> str:
         number = int.from_bytes(hashlib.sha256(values.canonical(data)).digest()[:8])
@@ -216,7 +222,7 @@ def _unique(inputs: Iterable[Input]) -> Iterator[Input]:
 def _show_columns(format: str, count: int, records: list[Record], input_field: str | None) -> None:
     """So that the user can see how the file was read before the first seal."""
     noun = "field" if format in ("json", "jsonl") else "column"
-    names = list(dict.fromkeys(name for _, value, _ in records if isinstance(value, dict) for name in value))
+    names = list(dict.fromkeys(name for _, value, *_ in records if isinstance(value, dict) for name in value))
     if names:
         listed = ", ".join(map(values.shown, names[:COLUMNS_SHOWN])) + (
             ", ..." if names[COLUMNS_SHOWN:] else ""

@@ -2,7 +2,7 @@
 
 import datetime
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
 
@@ -11,7 +11,7 @@ import pyarrow
 import pyarrow.parquet
 from pyarrow import types
 
-from tallyhouse.cli.parquet_types import range_indexes, restored, stored
+from tallyhouse.cli.parquet_types import range_indexes, restored, row_numbers, stored
 from tallyhouse.cli.records import Record, numbered
 from tallyhouse.errors import Invalid
 from tallyhouse.values import shown
@@ -24,7 +24,8 @@ _FILE_START = re.compile(
 )  # the format's mark, and the start of a page's header
 
 
-def parquet_records(data: bytes) -> list[Record]:
+def parquet_records(data: bytes, named: Collection[str]) -> list[Record]:
+    """Row numbers are no part of a record, unless the user has named their column."""
     try:
         table = _checked_table(data)
         columns = {
@@ -34,7 +35,11 @@ def parquet_records(data: bytes) -> list[Record]:
     except (pyarrow.ArrowException, OSError, ValueError, TypeError, LookupError, OverflowError) as error:
         raise Invalid(f"cannot read it as Parquet: {error}") from None
     rows = zip(*columns.values(), strict=True)
-    return numbered("row", (dict(zip(columns, row, strict=True)) for row in rows))
+    records = numbered("row", (dict(zip(columns, row, strict=True)) for row in rows))
+    numbers = row_numbers(table)
+    if len(numbers) in (0, len(columns)) or any(name.casefold() in numbers for name in named):
+        return records
+    return [each._replace(row_numbers={name: each.value.pop(name) for name in numbers}) for each in records]
 
 
 def _checked_table(data: bytes) -> Any:

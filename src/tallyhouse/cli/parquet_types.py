@@ -1,6 +1,7 @@
 """What a Parquet file says only in its metadata: pandas' index and periods, and the shapes of tensors."""
 
 import json
+import re
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,12 @@ def range_indexes(table: Any) -> dict[str, list[int]]:
     return {
         name: list(ids) for name, ids in ranges.items() if len(ids) == table.num_rows
     }  # as pandas reads it
+
+
+def row_numbers(table: Any) -> list[str]:
+    """The columns in which pandas stores those numbers, once a frame has been shuffled or filtered."""
+    unnamed = (field for field in table.schema if re.fullmatch(r"__index_level_\d+__", field.name))
+    return [field.name for field in unnamed if pyarrow.types.is_integer(field.type)]
 
 
 def stored(column: Any) -> Any:

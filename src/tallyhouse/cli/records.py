@@ -8,6 +8,7 @@ class Record(NamedTuple):
     place: str  # such as "line 3"
     value: Any
     name: str | None = None  # its key, where the file is a map of records
+    row_numbers: dict[str, int] | None = None  # the columns that were left out, as they only number the rows
 
 
 def numbered(noun: str, values: Iterable[Any]) -> list[Record]:

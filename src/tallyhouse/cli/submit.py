@@ -16,9 +16,10 @@ from tallyhouse import limits
 from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.definition import named_texts
-from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs
+from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs, with_row_numbers
 from tallyhouse.cli.seals import HEADING, echo_lines, seal_line
 from tallyhouse.client.sync import Job, Run, Seal
+from tallyhouse.client.versions import sample_of
 from tallyhouse.client.window import Encoded, Pair, known_keys
 from tallyhouse.errors import Conflict
 from tallyhouse.model.job import describe_version
@@ -131,16 +132,18 @@ def submit(
     }
     with connected(profile) as client:
         found = attach(client, name)
+        output = _Output(found, len(inputs), as_json, tally)
+        job = Run(found, [], output.flush)
         if isinstance(inputs, list):
-            keys = known_keys(list(_pairs(file, inputs, found.spec.fanout)))
+            if inputs[0].row_numbers:
+                inputs = _as_graded(job, inputs, reading["key_field"], version)
+            job.keys = known_keys(list(_pairs(file, inputs, found.spec.fanout)))
         else:
-            keys = inputs.sample_keys
+            job.keys = inputs.sample_keys
         if found.info().state == "paused":
             resume = _suggestion("job", "resume", name)
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
         pairs = _pairs(file, inputs, found.spec.fanout)
-        output = _Output(found, len(inputs), as_json, tally)
-        job = Run(found, keys, output.flush)
         try:
             if detach:
                 _tell_queued(job, job.enqueue(pairs, **asking), as_json)
@@ -158,6 +161,16 @@ def submit(
     _check_conflicts(tally)
     if tally.short_keys or left:
         raise SystemExit(SOME_SHORT)
+
+
+def _as_graded(job: Run, inputs: list[Input], key_field: str | None, version: str | None) -> list[Input]:
+    """Earlier releases sent a frame's row numbers, and a job's grades of such inputs still count."""
+    sample = sample_of(inputs)
+    plain, numbered = (
+        job.count_known([(each.key, Encoded(each.data)) for each in form], version)
+        for form in (sample, with_row_numbers(sample, key_field))
+    )
+    return with_row_numbers(inputs, key_field) if numbered > plain else inputs
 
 
 def _tell_timeout(left: int, stopped: int) -> None:
@@ -191,7 +204,7 @@ def _check_conflicts(tally: _Tally) -> None:
 
 
 def _pairs(file: Path, inputs: Iterable[Input], fanout: int) -> Iterator[Pair]:
-    for place, key, _, data in inputs:
+    for place, key, _, data, _ in inputs:
         if len(data) * fanout > limits.FANNED_INPUT_BYTES:
             what = f"{file}: {place}: the input of key {key!r} times the job's fan-out of {fanout:,}"
             limits.check_size(what, len(data) * fanout, limits.FANNED_INPUT_BYTES)

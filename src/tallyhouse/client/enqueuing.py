@@ -74,6 +74,13 @@ class Enqueuer:
             left = (item for item in self._held if not (item.is_answered or item.is_done))
             unsent += ((item.given_key, values.decode(item.input)) for item in left)
 
+    async def count_known(self, pairs: Iterable[Pair]) -> int:
+        """In place of `steps`: it only finds the inputs' rounds."""
+        self._model.only_finds, self._model.is_chosen = True, False
+        for batch in self._batches(pairs):
+            await self._send(batch)
+        return sum(item.is_answered for item in self._held)
+
     def _batches(self, pairs: Iterable[Pair]) -> Iterator[list[Item]]:
         batch, size, beside = (
             list[Item](),

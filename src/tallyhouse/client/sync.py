@@ -286,13 +286,17 @@ class Run(Job):
     def __init__(self, job: Job, keys: list[str], before_waiting: Callable[[], None]) -> None:
         """`keys` are some of its file's, which can be read again."""
         super().__init__(copy(job._job), job._loop)
-        self._job._owner, self._keys, self._on_wait = os.urandom(16), keys, before_waiting
+        self._job._owner, self.keys, self._on_wait = os.urandom(16), keys, before_waiting
 
     def _keys_of(self, inputs: Keyed) -> list[str]:
-        return self._keys
+        return self.keys
 
     def _before_waiting(self) -> None:
         self._on_wait()
+
+    def count_known(self, pairs: list[Pair], version: str | None) -> int:
+        """How many have a round already. It starts none."""
+        return self._loop.run(self._job._enqueuer(False, False, version, None, None).count_known(pairs))
 
     def withdraw(self) -> None:
         """Those inputs, and any that are still on their way. Its `map` must have been closed."""
