@@ -33,12 +33,22 @@ _USUAL_NAMES = frozenset(
     word
     """.split()  # noqa: SIM905
 )
-_NAMES_OF_TEXTS = frozenset(  # which are names above sentences, but no sign in a list of words
+_LANGUAGES = frozenset(
     """
-    antwoord arabic assistant back chinese chosen claim definition deutsch domanda dutch english español
-    evidence feedback français french front german headline hindi human italian japanese korean original
-    paraphrase pergunta portuguese rejected reply resposta risposta russian réponse spanish vraag
-    вопрос ответ 问题 答案 回答 質問 질문 답변
+    arabic chinese deutsch dutch english español français french german hindi italian japanese korean
+    portuguese russian spanish
+    """.split()  # noqa: SIM905
+)
+_QUESTIONS = frozenset("domanda frage pergunta pregunta question vraag вопрос 问题 質問 질문".split())  # noqa: SIM905
+_ANSWERS = frozenset(
+    "answer antwoord antwort resposta respuesta risposta réponse ответ 答案 回答 답변".split()  # noqa: SIM905
+)
+_SIDES = _LANGUAGES.union(  # of a translation
+    "back front input original output reference source src target tgt translation".split()  # noqa: SIM905
+)
+_NAMES_OF_TEXTS = (_SIDES | _QUESTIONS | _ANSWERS).union(  # above sentences, but no sign in a list of words
+    """
+    assistant chosen claim definition evidence feedback headline human paraphrase rejected reply
     """.split()  # noqa: SIM905
 )
 _NUMBER = re.compile(r"[-+($€£]*[.,]?\d[\d\s.,:/+\-TZ]*(?:[eE][-+]?\d+)?[%)]?")  # or a date
@@ -87,7 +97,8 @@ def check_header(rows: Sequence[Row]) -> None:
             f"line {first.line}, {shown(first.cells)}. Remove what is above the header, or give --header if "
             f"line {first.line} names the columns"
         )
-    if not is_header(first.cells, cells[1:]) or _is_only_shorter(first.cells, cells[1:]):
+    row, *below = cells
+    if not is_header(row, below) or _is_only_shorter(row, below):
         raise Invalid(
             f"line {first.line}, {shown(first.cells)}, may be a record and not a header. If the file has no "
             "header, name its columns with --columns A,B,C. If this line names them, give --header"
@@ -104,17 +115,52 @@ def is_header(row: list[str], below: list[list[str]]) -> bool:
 
 def _is_only_shorter(row: list[str], below: list[list[str]]) -> bool:
     """Whether its cells differ from the texts below only in length, as `Hello,Hallo` in a phrase book."""
+    is_phrase = _may_be_translated([cell.strip() for cell in row if cell.strip()], below)
     for at, cell in enumerate(map(str.strip, row)):
         column = _column(below, at)
         if not cell and not (at == 0 and _is_index(column)):
             continue
-        if not cell or is_usual_name(cell) or cell.lower() in _NAMES_OF_TEXTS:
+        if not cell or (_is_known(cell) and not is_phrase):
             return False
         if sum(_is_spelt_otherwise(cell, text) or not _is_words(text) for text in column) >= MOST * len(
             column
         ):
             return False
     return True
+
+
+def _is_known(name: str) -> bool:
+    return is_usual_name(name) or name.lower() in _NAMES_OF_TEXTS
+
+
+def _may_be_translated(cells: list[str], below: list[list[str]]) -> bool:
+    """Whether they may be one word in several languages, as `Time,Zeit`, so that a known name is no sign."""
+    if len(cells) < 2 or _SIDES.intersection(_words_of(cells)):
+        return False
+    if any(same.issuperset(map(str.lower, cells)) for same in (_QUESTIONS, _ANSWERS)):
+        return True
+    return not all(map(_is_known, cells)) and _are_translations(below, len(cells))
+
+
+def _are_translations(rows: list[list[str]], width: int) -> bool:
+    """Whether each row's sentences end alike, though the columns have few words in common."""
+    first, *others = columns = [_column(rows, at) for at in range(width)]
+    alike = sum(len(set(map(_ending, row))) == 1 for row in zip(*columns, strict=False))
+    if alike < MOST * len(rows) or not any(text.endswith(_SENTENCE_END) for text in first):
+        return False
+    known = set(_words_of(first))
+    return all(
+        sum(word not in known for word in words) >= MOST * len(words) for words in map(_words_of, others)
+    )
+
+
+def _words_of(texts: list[str]) -> list[str]:
+    return re.findall(r"[^\W\d_]+", " ".join(texts).lower())
+
+
+def _ending(text: str) -> int:
+    """Which of the three marks ends it, in either width, or -1."""
+    return _SENTENCE_END.index(text[-1]) % 3 if text.endswith(_SENTENCE_END) else -1
 
 
 def _is_words(cell: str) -> bool:
