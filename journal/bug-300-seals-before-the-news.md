@@ -9,11 +9,7 @@ Nor would a later batch have helped: a job with no work left was said not to be 
 
 **Fix.** Before it judges a page with a failed round, `map` asks for the job's pace. The reply tells of a slowdown even if the job is idle.
 
-**Still open.** Moving the outage by a few tenths of a second showed a second cause. Where quicker rows between the failed ones were already graded, no six rounds in a row fail,
-and with no inputs left the job never slows. `map` then takes them for bad rows: `tests/known/test_300_scattered_outage.py`. Running the file again grades them.
-Counting failures in the order of time was weighed, and not tried. Bad rows that fail at once, or only after a long call, come in such runs too, and would each cost a probe's 3 s.
-No rule can tell these rounds from bad rows that fail after a long call: the results and their times are the same. Only another ask can, and `map` promises to give a bad row's short seal without one.
-By reading, a seal can also still be judged in the moment before the sixth round has failed.
+Moving the outage by a few tenths of a second showed [a second cause](bug-530-outage-among-the-last-inputs.md).
 
 **Tests.** `tests/client/test_late_news.py`.
 

@@ -21,7 +21,7 @@ from tallyhouse.client.items import Item
 from tallyhouse.client.judges import Named
 from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.ramp import Ramp
-from tallyhouse.client.retries import Retries
+from tallyhouse.client.retries import REST_S, Retries
 from tallyhouse.client.versions import lookup
 from tallyhouse.client.window import Pair, Window
 from tallyhouse.errors import (
@@ -425,6 +425,7 @@ class Mapper:
         retries, judges = self._retries, self._judges
         if retries.enabled and any(_may_be_the_providers_fault(answer) for _, answer in answers):
             await self._ask_pace()
+        was_resting = retries.is_resting
         for item, seal in answers:
             if isinstance(seal, Exception):
                 self._missed(item, seal)
@@ -437,7 +438,13 @@ class Mapper:
                 retries.sealed(item, seal)
             else:
                 retries.put_back([item])  # its judges were chosen or changed while it was queued
+        if retries.is_resting and not was_resting:
+            asyncio.get_running_loop().call_later(REST_S, self._end_rest)
         self._answered.append((monotonic(), len(answers)))
+        self._moved()
+
+    def _end_rest(self) -> None:
+        self._retries.is_resting = False
         self._moved()
 
     def _missed(self, item: Item, error: Exception) -> None:

@@ -11,8 +11,9 @@ suspects are asked again apart: in small groups, and then singly. A suspect that
 rounds that ran together keeps its short seal.
 
 An input that fell short while its job was slowed by its provider is **set aside**, if the run has had a
-grade. Once a round that started after that has a grade, it is asked one more time. With nothing else left to
-run, those that are set aside serve as probes, once each.
+grade. So is one whose errors tell of an outage, since a run's last few rounds cannot slow its job. Once a
+round that started after that has a grade, it is asked one more time. With nothing else left to run, those
+that are set aside serve as probes, once each. Unless the shard spaces those out, the run rests before each.
 
 No input is asked more than `ASKS` times in one run, and a short round never hides a grade. Where the run may
 not have seen all of a key's rounds, it **recalls** the key: it submits it once more, asking nothing again.
@@ -20,6 +21,7 @@ not have seen all of a key's rounds, it **recalls** the key: it submits it once 
 
 import itertools
 import math
+import re
 from collections import deque
 from collections.abc import Callable
 
@@ -29,6 +31,13 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import AskAgain
 
 ASKS = 4
+REST_S = 3.0
+
+_OUTAGE = re.compile(  # in a line that is not indented, as a traceback's source is
+    r"^(?! ).*(connect|(?<!task_)time(d )?out|unavailable|unreachable|overloaded|rate.?limit"
+    r"|too many requests|server.?error|bad gateway|\bis down\b|outage|\b(429|50[0234]|529)\b)",
+    re.IGNORECASE | re.MULTILINE,
+)
 
 
 class Retries:
@@ -38,6 +47,7 @@ class Retries:
         self.short_keys: set[str] = set()  # which this run has given up, should they come again
         self.running = 0
         self.aside: list[Item] = []
+        self.is_resting = False  # which its owner ends after REST_S
         self._unsent: deque[Item] = deque()
         self._suspects: list[Item] = []  # among the rounds that are now running together
         self._groups: deque[deque[Item]] = deque()  # of earlier suspects; the first is being sent
@@ -126,8 +136,9 @@ class Retries:
             self._lost_workers(item, seal)
         elif _fleet_was_missing(seal) or _was_disrupted(seal) or self._lost_seats_to_outage(item, seal):
             self._unsent.append(item)
-        elif self._met_slowdown(item) and not (item.had_fair_ask and seal.failed):
+        elif self._met_outage(item, seal) and not (item.had_fair_ask and seal.failed):
             self.aside.append(item)
+            self.is_resting = not self._is_slowed
         else:
             self._settle(item)
 
@@ -168,6 +179,8 @@ class Retries:
 
     def _probe(self) -> None:
         if probe := next((item for item in self.aside if not item.was_probe), None):
+            if self.is_resting:
+                return
             probe.was_probe = True
             self.aside.remove(probe)
             self._unsent.append(probe)
@@ -193,9 +206,15 @@ class Retries:
         lost = seal.silent + seal.unknown + seal.waiting + seal.unoffered + seal.retried
         return self._outages > item.outages_before and lost > 0
 
+    @property
+    def _has_grade(self) -> bool:
+        return self._graded_start > -math.inf
+
+    def _met_outage(self, item: Item, seal: SealRecord) -> bool:
+        return self._met_slowdown(item) or (self._has_grade and _errors_tell_of_outage(seal))
+
     def _met_slowdown(self, item: Item) -> bool:
-        has_grade = self._graded_start > -math.inf
-        return has_grade and (self._is_slowed or self._slowdowns > item.slowdowns_before)
+        return self._has_grade and (self._is_slowed or self._slowdowns > item.slowdowns_before)
 
     def _split(self, suspects: list[Item]) -> None:
         """No input has its last ask in another suspect's company."""
@@ -245,6 +264,11 @@ def _was_disrupted(seal: SealRecord) -> bool:
 def _handlers_failed(seal: SealRecord) -> bool:
     """Whether the failed and abstained seats alone put the floor out of reach."""
     return seal.fanout - seal.failed < seal.floor
+
+
+def _errors_tell_of_outage(seal: SealRecord) -> bool:
+    have_raised = _handlers_failed(seal) and "handler_error" in seal.failures
+    return have_raised and any(map(_OUTAGE.search, seal.errors))
 
 
 def _was_interrupted(seal: SealRecord) -> bool:
