@@ -19,6 +19,7 @@ from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
+    FIRST_KEYS,
     DescribeJob,
     Submit,
     SubmitMany,
@@ -68,6 +69,8 @@ class Enqueuer:
             if ahead:
                 yield self._choose_version(ahead[0])
             for batch in chain(ahead, batches):
+                if batch is not ahead[0] and self._model.version == UNDECIDED:
+                    yield self._follow_shard(ahead[0])
                 yield self._send([item for item in batch if not item.is_answered])
                 self._conclude(batch)
         finally:
@@ -164,7 +167,7 @@ class Enqueuer:
         """Where nothing shows which version to take, the shard chooses one when the inputs start."""
         model, found = self._model, self._found
         if not found.served:
-            model.favours = found.stored or UNDECIDED
+            model.favours = (found.is_proven and found.stored) or UNDECIDED
         elif not on_trial(found):
             model.version = found.served[0]
         elif probed := await probe(
@@ -175,6 +178,12 @@ class Enqueuer:
                 if not isinstance(answer, int):
                     break  # it is sent again, and no later input may pass it
                 item.round = answer
+
+    async def _follow_shard(self, first: list[Item]) -> None:
+        """Once the first inputs have a grade, the rest name its version."""
+        await self._look_up([item.key for item in first[:FIRST_KEYS]], False)
+        if self._found.served and self._found.is_proven:
+            self._model.version = self._found.stored
 
     def _call(self, submits: list[Submit]) -> SubmitMany:
         model = self._model

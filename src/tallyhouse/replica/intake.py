@@ -161,14 +161,15 @@ class Intake:
         graded = {version: (first[version], every[version]) for version in every}
         if served := self._leader().fleet.for_a_run(job, graded, others):
             settled = [asked for asked in rounds if asked.status != "unsealed"]
-            best, is_proven = served[0], served[0] in (*_graders(job, settled), job.last_version)
+            proven = _graders(job, settled) + self._leader().fleet.proven(job, until + 1)
+            best, is_proven = served[0], served[0] in proven
             return Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
         unattributed = {asked.round for asked in rounds if asked.has_grade and asked.version == UNDECIDED}
         is_unattributed = sum(any(a.round in unattributed for a in some) for some in by_key) > every.total()
         stored = max((asked.version for asked in rounds if not is_unattributed), key=merit, default=UNDECIDED)
         has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
-        return Versions([], None if has_no_choice else stored, tags, submitted)
+        return Versions([], None if has_no_choice else stored, tags, submitted, stored in every)
 
     async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> list[list[Asked]]:
         """Of those that have any."""

@@ -154,7 +154,7 @@ class Versions(Struct, array_like=True):
     stored: str | None  # the best, if it has graded any of these keys or none is served; or UNDECIDED
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far
-    is_proven: bool = True  # the best has graded some of these keys, or gave the job's latest grade
+    is_proven: bool = True  # the best has graded some of these keys, or the job's last, with no failure since
 
 
 def new_requests(count: int) -> list[bytes]:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from itertools import groupby, takewhile, zip_longest
 from operator import attrgetter
 
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
+from tallyhouse.model.job import ANY_VERSION, UNCHOSEN, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.presence.cells import Cells
 from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
@@ -197,7 +197,7 @@ class Fleet:
         if not is_unchosen(asked := _bound_version(job, 0)):
             return False
         version = self._for_unchosen(job, asked)
-        if version in unchosen.proven(job, asked) or len(self._at_floor(job.spec)) < 2:
+        if version in self.proven(job, job.opened + 1, asked) or len(self._at_floor(job.spec)) < 2:
             return False
         is_other = (round_.version != version for round_ in self._machine.jobs.open_rounds(job))
         return job.open_count + opening >= TRIAL_ROUNDS or any(is_other)
@@ -206,8 +206,19 @@ class Fleet:
         """A version that is known to grade, or else the one to try. UNDECIDED if none has its floor."""
         live = self._at_floor(job.spec)
         sound = [need.version for need in self.sound(job, job.spec)]
-        to_try = max(live, key=lambda version: (version in sound, live[version]), default=UNDECIDED)
-        return next((version for version in unchosen.proven(job, asked) if version in live), to_try)
+        merits = {each: (each in sound, each != job.last_version, count) for each, count in live.items()}
+        to_try = max(merits, key=merits.__getitem__, default=UNDECIDED)
+        return next((each for each in self.proven(job, job.opened + 1, asked) if each in live), to_try)
+
+    def proven(self, job: Job, number: int, asked: str = UNCHOSEN) -> list[str | None]:
+        """The versions that this round's input may take with no trial, the best first.
+
+        The job's last grade shows nothing for a run that began after its version had started to fail.
+        """
+        is_failing = self.setbacks.has_failed_since_before(job.id, job.last_version, number)
+        return [
+            each for each in unchosen.proven(job, asked) if not is_failing or asked == f"{UNCHOSEN}{each}"
+        ]
 
     def _at_floor(self, spec: JobSpec) -> dict[str | None, int]:
         return {version: n for version, n in self.live_by_version(spec).items() if n >= spec.floor_count}

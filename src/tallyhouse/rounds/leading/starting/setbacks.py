@@ -4,12 +4,12 @@ A version that fails at once always has the most free slots. So a round that it 
 soon as that shows, without waiting for the seal, which comes only after the job's earlier rounds.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from dataclasses import dataclass, field
 
 from tallyhouse.model.job import UNDECIDED, Need
 from tallyhouse.rounds.leading.seating.labels import Labels
-from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire.mesh import job_of
 
 FIRST_REST_S = (
@@ -22,12 +22,13 @@ MOST_COUNTED = 7  # up to about ten minutes
 class _Run:
     """A version's bad rounds since its last good one."""
 
+    submitted: int  # the job's highest round, as the first went bad
     rounds: set[int] = field(default_factory=set)
     rests_until: float = 0.0
 
 
 class Setbacks:
-    def __init__(self, jobs: Container[int], bad_inputs: Container[Round]) -> None:
+    def __init__(self, jobs: Mapping[int, Job], bad_inputs: Container[Round]) -> None:
         self._jobs, self._bad_inputs = jobs, bad_inputs
         self._runs: dict[int, dict[str | None, _Run]] = {}  # by job and version
 
@@ -50,6 +51,11 @@ class Setbacks:
         fewest = min((resting.get(need.version, 0) for need in needs), default=0)
         return [need for need in needs if resting.get(need.version, 0) == fewest]
 
+    def has_failed_since_before(self, job_id: int, version: str | None, number: int) -> bool:
+        """Whether its rounds have all gone bad, starting before the one of this number was submitted."""
+        run = self._runs.get(job_id, {}).get(version)
+        return run is not None and run.submitted < number
+
     def is_broken(self, job_id: int, version: str | None, clock: float) -> bool:
         """Whether it has failed too many rounds in a row for a few bad inputs to be the likely cause."""
         run = self._runs.get(job_id, {}).get(version)
@@ -58,7 +64,7 @@ class Setbacks:
     def _count(self, job_id: int, round_: Round, clock: float) -> None:
         if job_id not in self._runs:
             self._runs = {other: runs for other, runs in self._runs.items() if other in self._jobs}
-        run = self._runs.setdefault(job_id, {}).setdefault(round_.version, _Run())
+        run = self._runs.setdefault(job_id, {}).setdefault(round_.version, _Run(self._jobs[job_id].submitted))
         if len(run.rounds) < MOST_COUNTED:
             run.rounds.add(round_.number)
         run.rests_until = clock + FIRST_REST_S * 2 ** (len(run.rounds) - 1)
