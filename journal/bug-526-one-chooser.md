@@ -10,7 +10,8 @@
 | By reading: a run took a version as proven because it had rounds open. | Unsealed rounds counted as grades. | Only settled grades prove one. |
 
 **What failed.** An independent model tester resumed a job just before its workers connected. Its rounds opened with no version, and each drew its own. They now take one together.
-They get no trial, since holding them for one would use up their deadlines, so a broken version can still spoil them: `tests/known/test_526_opened_before_its_workers.py`.
+A broken version could then spoil them all, so eight now go first: `rounds/leading/presence/late_trials.py`. The rest wait for 5 s at most, or a fifth of their time, since their deadlines run.
+A version that fails more slowly looks sound until then, and waiting longer would make sound runs short: `tests/known/test_526_opened_before_its_workers.py`.
 
 **Weighed and dropped.** Binding a paused job's new keys to the version of its stored grades would seal them all short if only a newer version came back. They only favour it.
 Marking a run's inputs by their owner would not outlast a backup.
@@ -22,7 +23,7 @@ Marking a run's inputs by their owner would not outlast a backup.
 - A batch's reply names its version and its rounds' numbers. If no round can end before the reply, as in a paused or busy job or under a version that is slow to fail, nothing shows which version is broken.
   With `after`, or with no keys and `attempts=1`, no round may be asked twice. See `tests/known/test_167_batch_with_after.py`.
 
-**Tests.** `tests/client/test_one_chooser.py`, `tests/seats/test_unchosen.py`, and the batch's test in `tests/client/test_paid_once.py`, as it was before it was turned round.
+**Tests.** `tests/client/test_one_chooser.py`, `tests/seats/test_unchosen.py` and `test_late_trials.py`, and the batch's test in `tests/client/test_paid_once.py`, as it was before it was turned round.
 
 **Cost.** Shard format 7 and link protocol 7. A choice looks up 1,024 keys and not 64. While several versions are served and none has graded the job, `enqueue` and a batch
 take up to 5 s longer, and an unchosen queue runs eight rounds at a time until its first grade. Speed was not measured.

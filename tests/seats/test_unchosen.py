@@ -50,7 +50,7 @@ def test_inputs_on_disk_are_bound_too_and_single_submits_are_not():
         assert [job.queued(number).version for number in range(1, 10)] == ["v", "v", ""] * 3
 
 
-def opened_before_its_workers(*values):
+def opened_before_its_workers(*values, work_s=0.1):
     """The workers of two versions, which give these values, are then first heard of together."""
     bench = Bench(fanout=1)
     enqueue(bench, 30)
@@ -58,7 +58,7 @@ def opened_before_its_workers(*values):
     assert bench.shards[1].machine.jobs[1].opened == 30
     bench.nodes["a"].freeze()
     for version, value in enumerate(values):
-        bench.hire("aa", work_s=0.1, value=value, version=f"v{version}", slots=4)
+        bench.hire("aa", work_s=work_s, value=value, version=f"v{version}", slots=4)
     bench.nodes["a"].recover()
     bench.run(12)
     return bench.seals

@@ -10,6 +10,7 @@ from tallyhouse.model.job import ANY_VERSION, UNCHOSEN, UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.presence.cells import Cells
 from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
+from tallyhouse.rounds.leading.presence.late_trials import TRIAL_ROUNDS, LateTrial
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
@@ -21,8 +22,6 @@ from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Round, is_unchosen
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
-
-TRIAL_ROUNDS = 8  # that unchosen inputs may have open under a version that has yet to grade any
 
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
@@ -39,7 +38,7 @@ class Fleet:
         self.setbacks = Setbacks(machine.jobs, self.bad_inputs)
         self.throttles = Throttles(machine, self.served, self.bad_inputs)
         self._totals: dict[Need, Supply] = {}
-        self._late_choices: dict[int, str | None] = {}  # by job
+        self._late_trials: dict[int, LateTrial] = {}  # by job
         self._passable_since: dict[int, float] = {}  # by restored job: a later input has had its workers
         self._versions: dict[Need, list[Need]] | None = None
 
@@ -175,22 +174,25 @@ class Fleet:
             bound = self._for_unchosen(job, bound)
         return self.free_choices(job, spec) if bound == UNDECIDED else [spec.need.at(bound)]
 
-    def late_choice(self, job: Job, round_: Round) -> Need:
-        """For a round that opened with no workers. Unchosen ones keep together, as their deadlines run."""
+    def late_choice(self, job: Job, round_: Round, clock: float) -> Need | None:
+        """For a round that opened with no workers. Unchosen ones keep together, and get None in a trial."""
         asked, spec = round_.asked.version, round_.spec
         if not is_unchosen(asked) or job.spec.version is not None:
             return self.free_choices(job, spec)[0]
         live = self._at_floor(spec) or {version: n for version, n in self.live_by_version(spec).items() if n}
-        known = [*unchosen.proven(job, asked), self._late_choices.get(job.id, UNDECIDED)]
-        version = next((each for each in known if each in live), UNDECIDED)
-        if version == UNDECIDED:
-            version = self.free_choices(job, spec)[0].version
-        if job.id not in self._late_choices:
-            self._late_choices = {
-                id: old for id, old in self._late_choices.items() if id in self._machine.jobs
+        if proven := [version for version in self.proven(job, round_.number, asked) if version in live]:
+            return spec.need.at(proven[0])
+        if (best := self.free_choices(job, spec)[0]).version not in live:
+            return best
+        trial = self._late_trials.get(job.id)
+        if trial is None or trial.began < round_.started:
+            jobs = self._machine.jobs
+            trial = LateTrial.among(jobs.open_rounds(job), asked, best.version, clock)
+            self._late_trials = {id: old for id, old in self._late_trials.items() if id in jobs} | {
+                job.id: trial
             }
-        self._late_choices[job.id] = version
-        return spec.need.at(version)
+        is_admitted = trial.admits(round_, list(live), self._machine.open, clock)
+        return spec.need.at(trial.version) if is_admitted else None
 
     def awaits_trial(self, job: Job, opening: int) -> bool:
         """Whether an unchosen input must wait to see a version grade the job's open and opening rounds."""

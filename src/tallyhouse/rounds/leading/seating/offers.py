@@ -143,12 +143,13 @@ class Offers:
     def spare_workers(self, open_round: Seating) -> int:
         return self._fleet.total(open_round.need).able - open_round.round.spec.fanout
 
-    def decide_version(self, open_round: OpenRound) -> None:
-        """For a round that opened when no worker was live. Dealing its seats logs the choice."""
+    def decide_version(self, open_round: OpenRound, clock: float) -> bool:
+        """For a round that opened with no workers. Dealing logs the choice. False if it awaits a trial."""
         round_ = open_round.round
-        need = self._fleet.late_choice(self._machine.jobs[job_of(round_.key)], round_)
-        if self._fleet.total(need).able or self._fleet.total(round_.spec.need).able:
+        need = self._fleet.late_choice(self._machine.jobs[job_of(round_.key)], round_, clock)
+        if need and (self._fleet.total(need).able or self._fleet.total(round_.spec.need).able):
             open_round.need = need
+        return need is not None
 
     def second_tries(self, open_round: Seating, labels: Labels, clock: float) -> Bitmap:
         """The failed and silent seats that should go to other workers, if there are any."""
