@@ -1,5 +1,6 @@
 """Submits many rounds in one request, since a request costs more than a small round does."""
 
+from collections import defaultdict
 from functools import partial
 from itertools import takewhile
 
@@ -7,14 +8,15 @@ from msgspec.json import encode
 from msgspec.structs import asdict, replace
 
 from tallyhouse import limits
-from tallyhouse.client.versions import lookup, on_trial, probe
+from tallyhouse.client.versions import PROBES, Probed, lookup, on_trial, probe
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.model.notes import meta_bytes
 from tallyhouse.web.batch_shapes import Batch
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.jobs import on_job
-from tallyhouse.web.shapes import NO_VERSION, NewRound, Problem
+from tallyhouse.web.shapes import NewRound, Problem
+from tallyhouse.web.versions import insist, name_by_round, name_of
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     Refusal,
@@ -31,19 +33,13 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     submits = list(map(partial(as_submit, job), x.body.rounds, new_requests(len(x.body.rounds))))
     size = sum(len(submit.input) + meta_bytes(submit.meta) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
-    unnamed = [submit for submit in submits if submit.version == UNDECIDED]
-    version = named_version(x.body.version)
-    caller, ask, probed = x.caller(job), x.shard_of(job), None
-    for submit in unnamed:
-        submit.is_chosen = x.body.version in (None, NO_VERSION)
-    if unnamed and version == UNDECIDED:
-        found = await _versions(x, job, unnamed)
-        first = list(takewhile(lambda submit: submit.version == UNDECIDED, submits))
-        may_probe = first and all(submit.after is None for submit in submits)
-        probed = await probe(caller, ask, first, on_trial(found)) if may_probe else None
-        version = probed.version if probed else found.served[0] if found.served else found.stored
-    for submit in unnamed:
-        submit.version = version
+    by_version = defaultdict[str | None, list[Submit]](list)
+    for submit, new in zip(submits, x.body.rounds, strict=True):
+        by_version[new.version or x.body.version].append(submit)
+    for given, theirs in by_version.items():
+        await insist(x, job, given, *theirs)
+    caller, ask, unnamed = x.caller(job), x.shard_of(job), by_version[None]
+    probed = await _choose_version(x, job, submits, unnamed) if unnamed else None
     answers = probed.taken.answers if probed else []
     rest = submits[len(answers) :]
     try:
@@ -53,7 +49,27 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
             raise
         taken = replace(probed.taken, answers=[Refusal.of(error)] * len(rest))  # a 429 would deny the probes
     rounds = [n if isinstance(n, int) else Problem(n.error, n.message) for n in answers + taken.answers]
-    return encode(Batch(rounds, taken.sealed, None if version == UNDECIDED else version or NO_VERSION))
+    version = name_of(unnamed[0].version) if unnamed else x.body.version
+    if version is None:
+        left = [n for n, each in zip(rounds, submits, strict=True) if each.version == UNDECIDED]
+        version = name_by_round([n for n in left if isinstance(n, int)])
+    return encode(Batch(rounds, taken.sealed, version))
+
+
+async def _choose_version(
+    x: Exchange, job: JobInfo, submits: list[Submit], unnamed: list[Submit]
+) -> Probed | None:
+    """For the unnamed submits. If no probe shows one to work, many are left to the shard's trial."""
+    for submit in unnamed:
+        submit.is_chosen = True
+    found = await _versions(x, job, unnamed)
+    first = list(takewhile(lambda submit: submit.version == UNDECIDED, submits))
+    may_probe = first and all(submit.after is None for submit in submits)
+    probed = await probe(x.caller(job), x.shard_of(job), first, on_trial(found)) if may_probe else None
+    if not on_trial(found) or len(unnamed) <= PROBES or (probed and probed.has_graded):
+        for submit in unnamed:
+            submit.version = probed.version if probed else found.served[0] if found.served else found.stored
+    return probed
 
 
 async def _versions(x: Exchange, job: JobInfo, submits: list[Submit]) -> Versions:
@@ -68,13 +84,9 @@ async def _versions(x: Exchange, job: JobInfo, submits: list[Submit]) -> Version
     return found
 
 
-def named_version(given: str | None) -> str | None:
-    return None if given == NO_VERSION else given or UNDECIDED
-
-
 def as_submit(job: JobInfo, new: NewRound, request: bytes) -> Submit:
-    """`new` is as `bodies.parse` leaves it."""
+    """`new` is as `bodies.parse` leaves it. Its version is left to `insist`."""
     options = asdict(new)
     data, input_hash, options["raw_hash"] = options.pop("input")
-    options["version"], options["is_chosen"] = named_version(new.version), new.version == NO_VERSION
+    del options["version"]
     return Submit(job=job.id, input=data, input_hash=input_hash, request=request, **options)

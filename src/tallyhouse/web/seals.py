@@ -20,11 +20,12 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
-from tallyhouse.web.batches import as_submit, named_version
+from tallyhouse.web.batches import as_submit
 from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
 from tallyhouse.web.jobs import find, on_job
 from tallyhouse.web.replies import EVENTS
-from tallyhouse.web.shapes import NO_VERSION, PAGE
+from tallyhouse.web.shapes import PAGE
+from tallyhouse.web.versions import insist
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import (
@@ -53,6 +54,7 @@ T = TypeVar("T")
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
     call = as_submit(job, x.body, new_request())
+    await insist(x, job, x.body.version, call)
     number = await x.caller(job).submit(call, x.shard_of(job))
 
     def render(page: Seals) -> bytes:
@@ -110,12 +112,8 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
 @on_job
 async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
     """The seal of a key's current input under the job's version and needs. It is not found until it seals."""
-    call = FindKey(
-        job=job.id,
-        key=x.path.key,
-        version=named_version(x.query.version),
-        is_chosen=x.query.version == NO_VERSION,
-    )
+    call = FindKey(job=job.id, key=x.path.key)
+    await insist(x, job, x.query.version, call)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
     return await _seal(
         x,

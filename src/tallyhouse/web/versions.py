@@ -1,0 +1,34 @@
+"""Versions as requests and replies name them.
+
+A batch may be answered before the shard has chosen its version. Its reply then names that by a round.
+"""
+
+import re
+
+from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.web.exchange import Exchange
+from tallyhouse.web.shapes import NO_VERSION
+from tallyhouse.wire.calls import Insisting, Seals
+from tallyhouse.wire.cursor import Cursor
+
+_OF_ROUND = re.compile(r"\(as round ([1-9][0-9]{0,8})\)")
+
+
+def name_of(version: str | None) -> str | None:
+    return None if version == UNDECIDED else version or NO_VERSION
+
+
+def name_by_round(rounds: list[int]) -> str | None:
+    """By the last of them, which is past any trial."""
+    return f"(as round {max(rounds)})" if rounds else None
+
+
+async def insist(x: Exchange, job: JobInfo, given: str | None, *calls: Insisting) -> None:
+    """Give the calls this version. One that is still to be chosen is left to the shard, as its round's is."""
+    version, by_round = None if given == NO_VERSION else given or UNDECIDED, _OF_ROUND.fullmatch(given or "")
+    if by_round:
+        page: Seals = await x.shard_of(job)(Cursor.of([int(by_round[1])]).call(job.id, 1, 0.0), Seals)
+        seal = page.seals[0] if page.seals else None
+        version = UNDECIDED if seal is None or seal.cancelled else seal.graded_by
+    for call in calls:
+        call.version, call.is_chosen = version, given == NO_VERSION or bool(by_round)
