@@ -23,6 +23,8 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Round, is_unchosen
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
 
+RUN_ROUNDS = 256  # a job's latest, among which a run's open ones are looked for
+
 _LIVE, _ABLE = attrgetter("live"), attrgetter("able")
 
 
@@ -198,9 +200,14 @@ class Fleet:
         """Whether an unchosen input must wait to see a version grade the job's open and opening rounds."""
         if not is_unchosen(asked := _bound_version(job, 0)):
             return False
-        version = self._for_unchosen(job, asked)
-        if version in self.proven(job, job.opened + 1, asked) or len(self._at_floor(job.spec)) < 2:
+        if len(live := self._at_floor(job.spec)) < 2:
             return False
+        version = self._for_unchosen(job, asked)
+        if version in self.proven(job, job.opened + 1, asked):  # but the run may have begun without it
+            latest = self._machine.jobs.open_rounds(job, after=job.opened - RUN_ROUNDS)
+            return any(
+                each.asked.version == asked and each.version in live.keys() - {version} for each in latest
+            )
         is_other = (round_.version != version for round_ in self._machine.jobs.open_rounds(job))
         return job.open_count + opening >= TRIAL_ROUNDS or any(is_other)
 
