@@ -20,7 +20,8 @@ Marking a run's inputs by their owner would not outlast a backup.
 **What no fix can do.**
 
 - Two generators, of files that two versions graded, can start with the same N new keys. `map(window=N)` may read no more before it gives a grade, and must then keep to that version.
-  It cannot tell them apart, so one moves. With no `window`, reading further than 256 would run that many more inputs of a driver that stops early. See `tests/known/test_142_new_keys_first.py`.
+  It cannot tell them apart, so one takes the wrong version. That call now stops at the graded file, where it paid for it again in silence: `client/guesses.py`, tested in `tests/client/test_guessed_versions.py`.
+  That costs a lookup for each batch of such a call, in link protocol 8. With no `window`, reading further than 256 would run that many more inputs of a driver that stops early. See `tests/known/test_142_new_keys_first.py`.
 - A batch's reply names its rounds' numbers, and a round has one version: a result does not say which attempt it is of, so a round that changed version could mix two.
   If no round can end before the reply, those that show a version to be broken stay short.
   With `after`, or with no keys and `attempts=1`, no round may be asked twice. See `tests/known/test_167_batch_with_after.py`.

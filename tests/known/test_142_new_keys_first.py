@@ -1,5 +1,6 @@
 import pytest
 
+import tallyhouse as th
 from tests.client.test_paid_once import new_on_top
 from tests.client.test_questions import ITEMS, gives, grades, panel
 from tests.known.symptom import known, shows
@@ -12,6 +13,8 @@ def test_a_generator_with_new_records_on_top_stays_with_a_version_that_graded_le
     release("r1", gives(1)), release("r2", gives(2))
     list(job.map(ITEMS, version="r1"))
     list(job.map({f"other-{n}": 1000 for n in range(120)}, version="r2"))
-    given = grades(job.map(iter(new_on_top(20).items()), window=16))
-    shows(given == {("r2", 2): 80})
-    assert given == {("r1", 1): 80}
+    try:
+        assert grades(job.map(iter(new_on_top(20).items()), window=16)) == {("r1", 1): 80}
+    except th.Conflict as error:
+        shows("version=" in str(error))
+        raise

@@ -3,13 +3,14 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterable, Iterator
-from itertools import chain
+from itertools import chain, count
 from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
 
 from tallyhouse import limits, values
+from tallyhouse.client.guesses import Guess
 from tallyhouse.client.items import Item, OnConflict
 from tallyhouse.client.versions import PROBES, lookup, on_trial, probe
 from tallyhouse.client.window import Pair, item_of
@@ -66,11 +67,15 @@ class Enqueuer:
                     yield self._look_up(keys or [item.key for item in batch], not keys)
                 if keys or not self._is_in_doubt or len(ahead) == AHEAD_BATCHES or monotonic() > ends:
                     break
+            is_guess = not keys and self._is_in_doubt
+            guess = Guess(self._model.job, self._found.submitted)
             if ahead:
                 yield self._choose_version(ahead[0])
             for batch in chain(ahead, batches):
                 if batch is not ahead[0] and self._model.version == UNDECIDED:
                     yield self._follow_shard(ahead[0])
+                if is_guess:
+                    yield guess.check(batch, self._model.version, self._in_time())
                 yield self._send([item for item in batch if not item.is_answered])
                 self._conclude(batch)
         finally:
@@ -90,7 +95,7 @@ class Enqueuer:
             0,
             self._model.shared_bytes + limits.NAME_CHARS,
         )  # for a version to come
-        for item in map(item_of, pairs):
+        for item in map(item_of, pairs, count()):
             self._held.append(item)
             size += (more := item.size + beside)
             if len(batch) == BATCH_INPUTS or (batch and size > BATCH_BYTES):

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from tallyhouse.client.awaited import Answers, Awaited
 from tallyhouse.client.choice import Choice
+from tallyhouse.client.guesses import Guess
 from tallyhouse.client.items import Item
 from tallyhouse.client.judges import Named
 from tallyhouse.client.map_calls import MapCalls
@@ -84,6 +85,7 @@ class Mapper:
         self._must_choose, self._is_replaying = True, False
         self._batch_bytes, self._began = FIRST_BATCH_BYTES, monotonic()
         self._rounds_before: int | None = None  # how many the job had when the run began
+        self._guess: Guess | None = None
         self._submitted_keys: set[str] = set()  # under retry="thin", which asks each again only once
         self._answered: deque[tuple[float, int]] = deque()  # recent times, each with a count
         self._sending = asyncio.Lock()
@@ -175,7 +177,7 @@ class Mapper:
                 async with asyncio.timeout(LEAVE_S):
                     left_s = self._began + self._options.timeout - monotonic()
                     await self._calls.stop_later(self._options.owner, left_s)
-        if self._options.known_keys or not self.window.unanswered:
+        if self._options.known_keys or not self.window.unanswered or (self._guess and self._guess.is_wrong):
             return
         with contextlib.suppress(TallyhouseError, TimeoutError):
             async with asyncio.timeout(LEAVE_S), self._sending:
@@ -285,6 +287,8 @@ class Mapper:
                 while not self.window.must_wait and monotonic() < ends:
                     await asyncio.sleep(PAUSE_S[0])
                 found = await self._find_versions()
+                if found.stored == UNDECIDED:
+                    self._guess = Guess(self._calls.job_id, self._rounds_before)
         self._needs, self._must_choose = found.needs, False
         if self._choice.hear(found):
             self._awaited.clear()
@@ -309,6 +313,8 @@ class Mapper:
         """Submit a batch. Returns why any of it must wait, and whether the job has moved on."""
         began = monotonic()
         try:
+            if self._guess and not self._is_out_of_time:
+                await self._guess.check(batch, self._choice.version, self._calls.ask)
             taken = await self._send(batch, starters)
         except Overloaded as error:
             self._retries.put_back(batch)

@@ -28,6 +28,7 @@ from tallyhouse.replica.history import keys, questions
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.nan_twins import with_twins_alike
+from tallyhouse.replica.history.questions import graders_of, keys_graded
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
@@ -119,10 +120,10 @@ class Intake:
         await self._commit([None])
         job = self._shard.machine.jobs.find(call.job)
         questions.check_judges(job, call)
-        rounds = list(chain.from_iterable(await self._rounds_by_key(job, [call.key])))
+        rounds = list((await self._rounds_by_key(job, [call.key])).get(call.key, ()))
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
-        await self._await_judges(job, call, _graders(job, rounds))
+        await self._await_judges(job, call, graders_of(job, rounds))
         answer = questions.answer_of(self._judges(job, call), rounds)
         if call.version != UNDECIDED and not call.is_chosen and questions.is_unattributed(answer):
             raise Conflict(
@@ -147,23 +148,27 @@ class Intake:
         if (named := job.spec.version or call.version) != UNDECIDED:
             return Versions([named], named, tags, submitted)
         firsts = await self._rounds_by_key(job, call.keys[:FIRST_KEYS])
-        by_key = firsts + await self._rounds_by_key(job, call.keys[FIRST_KEYS:])
+        found = firsts | await self._rounds_by_key(job, call.keys[FIRST_KEYS:])
+        by_key = list(found.values())
         rounds = list(chain.from_iterable(by_key))
         until = submitted if call.until is None else call.until
-        first, every = _keys_graded(job, firsts, until), _keys_graded(job, by_key, until)
+        first, every = keys_graded(job, firsts.values(), until), keys_graded(job, by_key, until)
 
         def merit(version: str | None) -> tuple[int, ...]:
             return first[version], every[version], version == job.last_version
 
         others = Counter(await keys.sample_graders(self._archive, job) if call.has_more and not every else ())
-        graders = sorted(_graders(job, rounds), key=merit, reverse=True)
+        graders = sorted(graders_of(job, rounds), key=merit, reverse=True)
         await self._await_judges(job, call, graders or [version for version, _ in others.most_common()])
         graded = {version: (first[version], every[version]) for version in every}
         if served := self._leader().fleet.for_a_run(job, graded, others):
             settled = [asked for asked in rounds if asked.status != "unsealed"]
-            proven = _graders(job, settled) + self._leader().fleet.proven(job, until + 1)
+            proven = graders_of(job, settled) + self._leader().fleet.proven(job, until + 1)
             best, is_proven = served[0], served[0] in proven
-            return Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
+            versions = Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
+            for key, some in found.items() if call.by_key else ():
+                versions.graders[key] = [each for each in keys_graded(job, [some], until) if each in served]
+            return versions
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
         unattributed = {asked.round for asked in rounds if asked.has_grade and asked.version == UNDECIDED}
         is_unattributed = sum(any(a.round in unattributed for a in some) for some in by_key) > every.total()
@@ -171,12 +176,12 @@ class Intake:
         has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
         return Versions([], None if has_no_choice else stored, tags, submitted, stored in every)
 
-    async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> list[list[Asked]]:
+    async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> dict[str, list[Asked]]:
         """Of those that have any."""
         machine = self._shard.machine
         found = await keys.latest(machine, self._archive, job, list(map(key_label, some_keys)))
         lasts = {key: found[key_label(key)] for key in some_keys if key_label(key) in found}
-        return [await keys.all_rounds(machine, self._archive, job, *pair) for pair in lasts.items()]
+        return {key: await keys.all_rounds(machine, self._archive, job, key, lasts[key]) for key in lasts}
 
     async def job(self, job_id: int) -> Job:
         """A deposed leader may not know of it, so NotFound takes a commit."""
@@ -346,14 +351,14 @@ class Intake:
         read = partial(keys.all_rounds, self._shard.machine, self._archive, job, key, call=call)
         if last.earlier and last.input_hash == input_hash and not call.replace:
             rounds = await read(replace(last, earlier=[]))
-            await self._await_judges(job, call, _graders(job, rounds))
+            await self._await_judges(job, call, graders_of(job, rounds))
             best = questions.round_for(call, input_hash, self._judges(job, call), rounds)
             if best and best.has_grade and not questions.is_unbound(best):
                 return best, rounds
         rounds = await read(last)
         if has_nans:
             rounds = await with_twins_alike(self._archive, call, rounds)
-        await self._await_judges(job, call, _graders(job, rounds))
+        await self._await_judges(job, call, graders_of(job, rounds))
         judges = self._judges(job, call)
         best = questions.round_for(call, input_hash, judges, rounds)
         if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
@@ -428,18 +433,6 @@ class Intake:
 
     def _lack_of_workers(self, job: Job, call: Insisting) -> str:
         return questions.lack_of_workers(job.spec, call, self._leader().fleet.live_by_version(job.spec))
-
-
-def _graders(job: Job, rounds: list[Asked]) -> list[str | None]:
-    """The version of each round that has a grade under the job's needs, or may yet."""
-    graded = (asked for asked in rounds if asked.has_grade and asked.needs == job.spec.need.tags)
-    return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
-
-
-def _keys_graded(job: Job, by_key: list[list[Asked]], until: int) -> Counter[str | None]:
-    """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
-    earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
-    return Counter(version for rounds in earlier for version in dict.fromkeys(_graders(job, rounds)))
 
 
 def _with_known_hash(call: Submit, last: Asked | None) -> Submit:

@@ -147,6 +147,7 @@ class FindVersions(Insisting, kw_only=True):
     keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)]
     until: int | None = None  # the last round from before the run, whose own say nothing of the file
     has_more: bool = False  # keys that cannot be seen yet. If these are new, the job's other grades decide.
+    by_key: bool = False  # it asks for `graders`
 
 
 class Versions(Struct, array_like=True):
@@ -155,6 +156,7 @@ class Versions(Struct, array_like=True):
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far
     is_proven: bool = True  # the best has graded some of these keys, or the job's last, with no failure since
+    graders: dict[str, list[str | None]] = {}  # by key: the served versions that have graded it
 
 
 def new_requests(count: int) -> list[bytes]:

@@ -7,7 +7,8 @@ Among the rounds by a caller's judges, the first has the key's **current input**
 and the key's seal is that input's. Every list of rounds here is in the order of `keys.all_rounds`.
 """
 
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -146,3 +147,15 @@ def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> F
         )
     ]
     return tuple([(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]])
+
+
+def graders_of(job: Job, rounds: list[Asked]) -> list[str | None]:
+    """The version of each round that has a grade under the job's needs, or may yet."""
+    graded = (asked for asked in rounds if asked.has_grade and asked.needs == job.spec.need.tags)
+    return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
+
+
+def keys_graded(job: Job, by_key: Iterable[list[Asked]], until: int) -> Counter[str | None]:
+    """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
+    earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
+    return Counter(version for rounds in earlier for version in dict.fromkeys(graders_of(job, rounds)))
