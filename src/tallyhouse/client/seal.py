@@ -44,9 +44,10 @@ class BaseSeal:
     def value(self) -> Any:
         """The combined result. Raises ShortRound if too few workers answered to trust it."""
         if self.status == "short":
+            floor = "a tag's floor" if self.short_tags else f"its floor of {self.floor}"
             raise ShortRound(
-                f"round {self.round} of {self.job!r} is short: {self.fresh} fresh results, under its floor "
-                f"of {self.floor}. {' '.join(causes(self.record, self._spec)[:1])} "
+                f"round {self.round} of {self.job!r} is short: {self.fresh} fresh results, under {floor}. "
+                f"{' '.join(causes(self.record, self._spec)[:1])} "
                 "See seal.explain(), or take seal.unchecked_value"
             )
         return self.unchecked_value

@@ -190,6 +190,8 @@ def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
     elif lacks and not _may_hang(seal):
         facts.append("Add workers, or lower the fan-out.")
     began = f"{counted(seal.eligible, 'live worker')} had {need} when it began"
+    if not facts and seal.retried * (spec.attempts - 1) + seal.fanout - seal.unoffered >= seal.eligible:
+        return f"{began}, and further attempts at its other seats may have used them all. Add workers."
     return " ".join(facts) or f"{began}, and the seal does not say why no more took part."
 
 
