@@ -170,11 +170,15 @@ class Intake:
                 versions.graders[key] = [each for each in keys_graded(job, [some], until) if each in served]
             return versions
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        unattributed = {asked.round for asked in rounds if asked.has_grade and asked.version == UNDECIDED}
-        is_unattributed = sum(any(a.round in unattributed for a in some) for some in by_key) > every.total()
-        stored = max((asked.version for asked in rounds if not is_unattributed), key=merit, default=UNDECIDED)
-        has_no_choice = stored == UNDECIDED and (bool(rounds) or not job.takes_inputs)
-        return Versions([], None if has_no_choice else stored, tags, submitted, stored in every)
+        unattributed = {asked.round for asked in rounds if questions.is_unattributed(asked)}
+        if sum(any(asked.round in unattributed for asked in some) for some in by_key) > every.total():
+            return Versions([], None, tags, submitted)
+        if every:
+            return Versions([], max(every, key=merit), tags, submitted)
+        version = questions.version_of_shorts(job, rounds)
+        if any(map(questions.is_unbound, rounds)):  # a closed job serves no version, but runs its queue
+            version = self._leader().fleet.free_choices(job, job.spec)[0].version
+        return Versions([], version, tags, submitted, not job.takes_inputs)
 
     async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> dict[str, list[Asked]]:
         """Of those that have any."""

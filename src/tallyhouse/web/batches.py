@@ -76,7 +76,7 @@ async def _versions(x: Exchange, job: JobInfo, submits: list[Submit]) -> Version
     """Some are served, or one has grades stored."""
     call = lookup(job.id, [submit.key for submit in submits if submit.key], has_more=True)
     found: Versions = await x.shard_of(job)(call, Versions)
-    if not found.served and found.stored == UNDECIDED:
+    if not found.served and (found.stored == UNDECIDED or not found.is_proven):
         raise Overloaded(
             f"job {job.name!r} has no live worker, so no version can be chosen for the batch. "
             "Start its workers, or name a version"

@@ -159,3 +159,11 @@ def keys_graded(job: Job, by_key: Iterable[list[Asked]], until: int) -> Counter[
     """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
     earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
     return Counter(version for rounds in earlier for version in dict.fromkeys(graders_of(job, rounds)))
+
+
+def version_of_shorts(job: Job, rounds: list[Asked]) -> str | None:
+    """That under which a call finds these rounds, which have no grade. UNDECIDED has it wait for workers."""
+    if not rounds and job.takes_inputs:
+        return UNDECIDED
+    versions = [asked.version for asked in rounds if asked.version != UNDECIDED]
+    return job.last_version if job.last_version in versions else next(iter(versions), None)

@@ -1,0 +1,28 @@
+"""A key that has no version yet shows nothing about which one a call should take."""
+
+import pytest
+
+from tests.client.test_questions import gives, grades, panel, release  # noqa: F401
+from tests.web.api import JOB, Api
+
+pytestmark = pytest.mark.slow
+# ruff: noqa: F811
+
+
+def test_map_collects_a_closed_jobs_queued_keys(crew, release):
+    job, items = panel(crew, deadline=20, paused=True), {str(n): n for n in range(12)}
+    job.enqueue(items)
+    release("r1", gives(1, 1), slots=3)
+    job.resume()
+    job.close()
+    assert grades(job.map(items)) == {("r1", 1): 12}
+
+
+@pytest.mark.parametrize("is_queued", [True, False], ids=["queued", "short with no workers"])
+def test_a_batch_with_such_a_key_waits_for_workers(shared, crew, is_queued):
+    job = panel(crew, deadline=0.2, paused=is_queued)
+    first = job.submit(0, key="0")
+    assert is_queued or first.result(20).status == "short"
+    rounds = [{"key": str(n), "input": n} for n in range(2)]
+    Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name, expect=429)
+    assert job.info().submitted == 1
