@@ -69,9 +69,10 @@ def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob, clock: float) -> None:
     """Now, or else at the run's timeout, when the leader calls again: see replica/withdrawn.py."""
     if call.stop_in is not None and call.owner and all(call.owner != owner for _, owner in job.timeouts):
         job.timeouts = tuple(sorted([*job.timeouts[1 - MOST_TIMEOUTS :], (clock + call.stop_in, call.owner)]))
+    if call.cancel and (call.running or jobs.format > 7):  # a run that withdraws lets its open rounds finish
+        job.timeouts = tuple(each for each in job.timeouts if each[1] != call.owner)
     if not (call.cancel and call.running):
         return
-    job.timeouts = tuple(each for each in job.timeouts if each[1] != call.owner)
     keys = None if isinstance(call.cancel, bool) else call.cancel
     until = job.opened if call.until is None else min(call.until, job.opened)
     stop = Stop(job.id, until, Code.LATE_REFUSED.value, keys, call.owner)
