@@ -13,10 +13,7 @@ unacknowledged task is dealt again if its worker has connected since.
 
 **What failed.** A least wait of 0.5 s at the leader also worked, but changed the patience that the contract states, and was taken out.
 
-**Test.** `tests/seats/test_short_patience.py`, `test_half_open_move.py` and `tests/worker/test_ways_back.py`. **Still open:** a frozen node's or relay's
-workers take 1.5 s to notice, which is longer than such a round's patience. To the cluster a frozen relay is a dead machine, and waiting for those would make a
-death wave's rounds `partial`. `tests/known/test_523_frozen_in_a_short_round.py` shows it.
-A full link is also still missed while the same gateway hears other workers that are not behind it.
+**Test.** `tests/seats/test_short_patience.py`, `test_half_open_move.py` and `tests/worker/test_ways_back.py`. That fix left frozen nodes and relays, and a full link beside other workers.
 
 **Cost.** A lost node's or relay's handshakes come within 0.1 s, where they had 0.3 s or 1.8 s. That is not measured at full size. `storm-small.toml` kept its
 bounds: every round was complete, and p99 went from 1,056 to 1,093 ms, in one run each on a busy host. Workers of earlier releases keep their slower way back.
@@ -24,3 +21,22 @@ bounds: every round was complete, and p99 went from 1,056 to 1,093 ms, in one ru
 **What a tester broke.** An independent model tester found that busy workers with values over 1 KB send no bare beats. Their gateway took itself for deaf, and every round waited to its deadline for a death wave.
 Whole frames from most of its workers now show that it can hear: see `tests/seats/test_busy_survivors.py`. Counting parts of frames too let one seal in 795 call a live worker silent on a full link.
 If most workers freeze beside only such busy ones, rounds still wait until those are disconnected.
+
+## The second fix
+
+**Cause.** The wait after the cluster's own trouble was the patience, though a way back takes up to 3 s. Quicker redials could never cover a freeze.
+
+**Fix.** One rule: a worker is *stranded* if its node, gateway or relay is lost, lags or sends it away, or its node hears none of its workers. Its seats stay unknown
+for 3 s whatever the patience, or until it is back. Seats with no worker await such workers by name, so gateways now name workers at every patience. Seats are dealt again as early as before.
+A frame that takes over 0.1 s to arrive at any gateway stops a short patience for up to 2 s. A killed relay's workers spread their handshakes over 1.5 s again, and that check is back.
+
+**Weighed and dropped.** Stopping the whole clock after a lost node would also await the dead of other nodes. Counting stranded workers, without names, would leave a job
+with too few workers `partial` for 3 s after each rebalancing.
+
+**What no rule can mend.** If traffic that no gateway sees fills a link, nine workers that go quiet for 1.2 s send the same bytes as nine that died. A death wave must not be awaited.
+Small values that each arrive whole give no sign in time either. `tests/known/test_523_full_link_beside_others.py` shows it.
+
+**Test.** `tests/seats/test_stranded.py`. Three tests that pinned the old wait after a lost gateway now pin 3 s.
+
+**Cost.** Link protocol 8. A dead machine looks like a frozen relay, so its seats are awaited too, and a round of 2 s that needs them is `partial`.
+In one run each of `storm-small.toml` on a busy host, 1 round of 1,200 was not complete, against none, and p99 was 1,420 ms.

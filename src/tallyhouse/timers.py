@@ -3,6 +3,9 @@
 A round's **patience** is for any worker that stops being heard. A **grace** is the part of it in which a
 worker that has lost its gateway or relay dials another. Every way back must fit inside the longest grace, or
 a round could close without a worker that did nothing wrong. The assertions at the end hold that budget.
+
+A worker that the cluster's own trouble has put out of reach is **stranded**. Its seats stay in the base for
+the longest grace, however short the patience.
 """
 
 # Signs of life.
@@ -40,8 +43,8 @@ def grace_s(patience: float) -> float:
     return min(LONGEST_GRACE_S, patience)
 
 
-def awaits_by_name(patience: float) -> bool:
-    """For a shorter patience it is enough to count the workers that have no seat, which costs much less."""
+def is_worth_logging(patience: float) -> bool:
+    """A brief patience is not: a new leader starts it again."""
     return patience > RECONNECT_S
 
 

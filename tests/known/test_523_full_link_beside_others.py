@@ -3,7 +3,7 @@ from tests.seats.bench import Bench
 from tests.seats.test_roll_call import outcome
 
 
-@known("workers that are not behind the full link confirm the others' silence")
+@known("traffic that no gateway sees gives the same signs as a death wave")
 def test_a_full_link_takes_no_seat_though_its_gateway_hears_other_workers():
     bench = Bench(fanout=20, deadline=2)
     _, far = bench.hire("a" * 11, work_s=0), bench.hire("a" * 9, work_s=0.6)

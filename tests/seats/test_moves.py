@@ -162,16 +162,14 @@ def test_a_worker_that_was_known_dead_stays_silent_while_another_gateway_lags():
     assert bench.labels() == {"running": 1, "unknown": 1, "silent": 1}
 
 
-@pytest.mark.parametrize(("deadline", "grace_s"), [(2, 0.2), (3, 1), (4.5, 2.5), (10, 3), (60, 3)])
+@pytest.mark.parametrize(("deadline", "patience"), [(4, 0.2), (4, 1), (4.5, 2.5), (10, 3), (60, 3)])
 @pytest.mark.parametrize("with_leader", [False, True])
-def test_a_lost_gateway_s_workers_get_the_deadline_less_two_seconds_up_to_three(
-    deadline, grace_s, with_leader
-):
-    bench, _ = waiting_for_one(deadline=deadline)
+def test_a_lost_gateway_s_workers_get_three_seconds(deadline, patience, with_leader):
+    bench, _ = waiting_for_one(deadline=deadline, patience=patience)
     bench.nodes["a"].kill()
     if with_leader:
         bench.elect()
-    bench.run(grace_s - 0.01)
+    bench.run(3 - 0.01)
     assert bench.labels() == {"fresh": 2, "unknown": 1}
     bench.run(0.15)
     [seal] = bench.seals
@@ -182,11 +180,11 @@ def test_a_lost_gateway_s_workers_get_the_deadline_less_two_seconds_up_to_three(
 def test_a_gateway_that_is_silent_with_its_whole_node_is_lost_sooner_than_one_that_is_silent_alone():
     took = {}
     for gone in True, False:
-        bench, _ = waiting_for_one(deadline=2.3)  # a grace of 0.3 s
+        bench, _ = waiting_for_one(patience=0.3)
         bench.nodes["a"].freeze(gone)
-        bench.run(2.5)
+        bench.run(5.2)
         took[gone] = bench.seals[0].elapsed
-    assert 0.3 < took[True] < 0.6 and 1.8 < took[False] < 2.1
+    assert 3 < took[True] < 3.3 and 4.5 < took[False] < 4.8
 
 
 @pytest.mark.parametrize("elections", [1, 2])

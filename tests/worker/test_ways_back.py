@@ -90,7 +90,7 @@ def test_from_a_frozen_relay(size):
 
 
 @clusters
-def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_within_a_short_rounds_patience(size):
+def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_over_a_second_and_more(size):
     left_at = []
     for seed in SEEDS:
         trip = Trip(seed, size, "/run/relay.sock")
@@ -103,8 +103,7 @@ def test_from_a_relay_that_ended_whose_workers_reach_the_nodes_within_a_short_ro
             trip.fail_one_dial()
         left_at.append(trip.dialer.dial.at)
         trip.assert_back_in_time(None, 0.0)
-    assert max(left_at) <= 0.1
-    assert max(Counter(int(at / 0.02) for at in left_at).values()) < len(SEEDS) / 3
+    assert max(Counter(int(at / 0.3) for at in left_at).values()) < len(SEEDS) / 3
 
 
 @clusters

@@ -29,6 +29,7 @@ from tallyhouse.timers import (
     CONNECT_S,
     FIRST_PATIENCE_S,
     FIRST_PAUSE_S,
+    GATEWAY_SILENT_S,
     GREETING_S,
     LONGEST_GRACE_S,
     MOST_BAD_NODES,
@@ -42,6 +43,7 @@ from tallyhouse.wire.worker import BEAT, Welcome
 MOVE_PAUSE_S = 0.02
 FIRST_RELAY_PAUSE_S = 2.0  # before a relay is tried or probed again, give or take a half...
 MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it takes the worker back and then fails it,
+RELAY_RETRY_S = 0.2
 RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
 
@@ -102,7 +104,7 @@ class Dialer:
     """`dial` is the attempt to make, or the one in use."""
 
     __slots__ = (
-        "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
+        "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
         "_patience_s", "_race_until", "_random", "_refusals",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
         "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "has_echoes", "probe_at", "profile",
@@ -115,6 +117,7 @@ class Dialer:
     _spare_at: float
     _failing_since: float
     _race_until: float
+    _await_relay_until: float  # it may be restarting, and its machine's handshakes are spread out meanwhile
 
     def __init__(
         self, profile: Mapping[str, str], random: Random, now: float, relay: str | None = None
@@ -190,8 +193,12 @@ class Dialer:
             is_relay_due = now >= self._relay_at and (was_welcomed or not self._failures % RELAY_TURN)
             if self.relay and (is_relay_due or (isinstance(why, Moved) and RELAY in why.nodes)):
                 return self._dial_relay(now)
+        elif not was_welcomed and now + RELAY_RETRY_S < self._await_relay_until:
+            return self._dial_relay(now + RELAY_RETRY_S)
         elif self._leave_relay(was_welcomed, now) and isinstance(why, Lost):
             self._patience_s /= self._bad_nodes
+            if isinstance(why, Broken):  # with the time that it would have taken to notice a frozen one
+                self._await_relay_until = now + self._random.uniform(0, GATEWAY_SILENT_S)
             return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
@@ -201,8 +208,8 @@ class Dialer:
             return self._plan([], now)  # a crowd has been spread out already, and some node is untried
         if now >= self._spare_at and (spares := [name for name in self._spares if name in self.profile]):
             return self._dial_spare(spares[0], now)
-        most_s = BROKEN_PAUSE_S if self.dial.node == RELAY else FIRST_PAUSE_S * self._failures
-        pause_s = self._random.uniform(0, min(most_s, MOST_PAUSE_S, self._patience_s))
+        steps = 1 if self.dial.node == RELAY else self._failures
+        pause_s = self._random.uniform(0, min(FIRST_PAUSE_S * steps, MOST_PAUSE_S, self._patience_s))
         if self.dial.node != RELAY and now > self._failing_since + LONG_OUTAGE_S:
             pause_s = self._longest_pause_s * self._random.uniform(0.8, 1)
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
@@ -281,7 +288,7 @@ class Dialer:
 
     def _forgive(self) -> None:
         self._failures, self._spare_at, self._failing_since = 0, inf, inf
-        self._patience_s, self._race_until = FIRST_PATIENCE_S, -inf
+        self._patience_s, self._await_relay_until, self._race_until = FIRST_PATIENCE_S, -inf, -inf
         self._refusers: set[str] = set()
         self._refusals = 0
 

@@ -229,7 +229,7 @@ class Leases:
             if cause in self.absent and party.members:
                 self._absentees[cause].append((now + (RECONNECT_S if cause is Cause.OWN else KEPT_S), party))
                 self.absent[cause][kind] += len(party.members)
-            for _, _, worker, _, heard in members if self.leavers.are_wanted else ():
+            for _, _, worker, _, heard in members:
                 self._note_leaver(closing, kind, worker, heard, now)
         return closed, in_grace
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from tallyhouse.gateway.presence.roster import Kind, meets
 from tallyhouse.model.job import Need
-from tallyhouse.timers import BEAT_S, awaits_by_name
+from tallyhouse.timers import BEAT_S
 
 
 class _Leaver(NamedTuple):
@@ -18,10 +18,6 @@ class Leavers:
         self.patience = 0.0  # the longest of any shard; the owner keeps it
         self.by_kind: dict[Kind, dict[int, _Leaver]] = {}  # and then by id
         self._tidied_at = 0.0
-
-    @property
-    def are_wanted(self) -> bool:
-        return awaits_by_name(self.patience)
 
     def add(self, worker: int, kind: Kind, since: float, until: float) -> None:
         """In place of any earlier leaving."""

@@ -133,7 +133,7 @@ def count_supply(
     roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[Need] = ()
 ) -> Supplies:
     leavers = leases.leavers
-    out_of_reach = _out_of_reach(roster, roster.able()) if leavers.are_wanted else None
+    out_of_reach = _out_of_reach(roster, roster.able())
     claims = roster.claims.strongest(now, roster.matches)
     soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
     if claims:
@@ -141,7 +141,7 @@ def count_supply(
         room = np.frombuffer(_scans.room(roster.table, roster.top, now), "u2")
 
     def away_of(need: Need, matches: Column, most: float) -> bytes | None:
-        if out_of_reach is None or most < 0:
+        if most < 0:
             return None
         theirs = out_of_reach[matches[out_of_reach]] if len(out_of_reach) else out_of_reach
         if (count := len(theirs) + leavers.count(need)) > most:

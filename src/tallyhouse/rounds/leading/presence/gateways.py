@@ -58,6 +58,7 @@ class Session:
     replaced_at: float | None = None  # when the session that it replaced was last heard; None once it reports
     deaf_at: float = -math.inf  # when it last missed our updates or its workers' frames, or was given up
     cut_off_at: float = -math.inf  # the same, if it then missed them all
+    stranded_at: float = -math.inf  # when it was last given up, or its whole node heard no worker
     deafness: tuple[float, int] = -math.inf, 0  # as it last reported: when, and to how many workers
     silent_since: float = -math.inf  # likewise
     briefed_until: float = -math.inf  # an earlier session had told its leader all that it knew then

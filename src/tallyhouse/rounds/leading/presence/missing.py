@@ -1,8 +1,8 @@
 """Promise 4's patience for workers that have no seat: who they are, and since when each has been missing.
 
-A grace covers every way back of a worker that is well. One that is paused or starved can take longer, so a
-longer patience awaits it by name, and is over as soon as everyone is back. Gateways name the workers that
-are **away** from them, and the leader keeps the last word of each gateway that it has lost.
+They are awaited by name, so that a wait is over as soon as everyone is back. Gateways name the workers that
+are **away** from them, and the leader keeps the last word of each gateway that it has lost. Those of a lost
+gateway are stranded (see timers.py), and so may be any that are away from one in trouble.
 
 A leader's briefing names the whole fleet, so the next one can tell who is missing even if their gateway was
 lost too. Workers are **unnamed** if they were too many for that. Any seat may then be waiting for one.
@@ -32,7 +32,7 @@ class Missing:
         self._named: set[int] = set()  # in `fleet`
         self._lost: dict[Session, float] = {}
         self._came_to: dict[int, tuple[Session, float]] = {}  # where and when each returner last did
-        self._found: dict[tuple[Need, float], set[int] | None] = {}  # since the last news
+        self._found: dict[tuple[Need, float, float], set[int] | None] = {}  # since the last news
         self._reviewed_at = self._tidied_at = -math.inf
 
     @property
@@ -58,15 +58,15 @@ class Missing:
         if session.reports:
             self._lost[session], self._found = lost_at, {}
 
-    def workers(self, need: Need, ran_out: float) -> set[int] | None:
-        """Those that have gone missing since that time. None if some may be unnamed."""
-        key = need.untimed, ran_out
+    def workers(self, need: Need, ran_out: float, all_back: float) -> set[int] | None:
+        """Those missing since the first time, or stranded since the second. None if some may be unnamed."""
+        key = need.untimed, ran_out, all_back
         if key not in self._found:
             self._found[key] = self._find(*key)
         return self._found[key]
 
     def review(self, ran_out: float, by_name: bool, clock: float) -> None:
-        """Forget what even the longest patience has no use for. `by_name` if that one awaits workers so."""
+        """Forget what even the longest patience has no use for. `by_name` if any job needs workers."""
         self._found = {}
         if clock < self._reviewed_at + NEWS_S:
             return
@@ -112,15 +112,18 @@ class Missing:
         named |= self._inherited
         return named if len(named) * len(sessions) <= BRIEFED_NAMES else None
 
-    def _find(self, need: Need, ran_out: float) -> set[int] | None:
-        lost = [session for session, at in self._lost.items() if at > ran_out]
-        upset = (each for each in self._sessions if max(each.excused_since, each.silent_since) > ran_out)
+    def _find(self, need: Need, ran_out: float, all_back: float) -> set[int] | None:
+        def after(session: Session) -> float:
+            return all_back if max(session.excused_since, session.stranded_at) > all_back else ran_out
+
+        lost = [session for session, at in self._lost.items() if at > all_back]
+        upset = (each for each in self._sessions if max(each.excused_since, each.silent_since) > after(each))
         is_unnamed = any(each.supply.get(need, NO_SUPPLY).is_unnamed for each in (*lost, *upset))
-        inherited = self._inherited if self._inherited_since > ran_out else set()
+        inherited = self._inherited if self._inherited_since > all_back else set()
         if is_unnamed or inherited is None:
             return None
         supplies = ((each, each.supply.get(need, NO_SUPPLY)) for each in (*self._sessions, *lost))
-        away = {worker for session, supply in supplies for worker in self._last_at(session, supply, ran_out)}
+        away = {worker for each, supply in supplies for worker in self._last_at(each, supply, after(each))}
         away |= inherited  # whatever their handlers
         rolls = (
             _ids(each.supply.get(need, NO_SUPPLY).roll)

@@ -28,7 +28,7 @@ from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.rounds.leading.seating.seat_table import Witness
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.state import Round
-from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, awaits_by_name, grace_s
+from tallyhouse.timers import BEAT_S, GATEWAY_SILENT_S, LONGEST_GRACE_S, UNHEARD_S, grace_s
 from tallyhouse.wire.mesh import (
     IDLE_BEAT_S,
     IDLE_SILENT_S,
@@ -141,8 +141,9 @@ class Sessions:
                 session.worst_gap_s, session.worst_lag_s = old.worst_gap_s, old.worst_lag_s
                 session.was_lost = old.lost or (old.was_lost and not old.has_told_all)
                 session.deaf_at, session.cut_off_at = old.deaf_at, old.cut_off_at
+                session.stranded_at = old.stranded_at
                 if old.lost:  # after a cut, each of its connections wakes in its own time
-                    session.deaf_at = session.cut_off_at = clock
+                    session.deaf_at = session.cut_off_at = session.stranded_at = clock
             if old and not old.lost:
                 session.heard, session.known_at = clock - old.silent_s(clock), old.known_at
                 session.joining_since = old.joining_since
@@ -190,18 +191,18 @@ class Sessions:
             self._missing.greet(session, report.briefing)
             if self._succession.greet(session.name, report.briefing, clock):
                 self._missing.inherit(report.briefing.workers)
-        if awaits_by_name(self.patience):
-            self._missing.hear(session, report, clock)
+        self._missing.hear(session, report, clock)
         self.splits.hearsay.hear(report.heard_of.items())
         self._note_deafness(session, min(clock, report.cut_off_at))
         if (uneven_at := min(clock, report.uneven_at)) > clock - LONGEST_GRACE_S:
             self.hearing.stop(uneven_at - UNHEARD_S, uneven_at, is_deaf=False)
+        if report.clogged[1] > clock - LONGEST_GRACE_S:
+            self.hearing.clog(report.clogged[0], min(clock, report.clogged[1]))
         if report.rounds:
             relapsed = report.revived_at >= session.briefed_until - BEAT_S
             stayed = session.opened_at is not None and session.opened_at < session.briefed_until
-            witness = Witness(
-                session.silent_since, session.deaf_at, session.cut_off_at, self.hearing, relapsed, stayed
-            )
+            deafness = session.deaf_at, session.cut_off_at, session.stranded_at
+            witness = Witness(session.silent_since, *deafness, self.hearing, relapsed, stayed)
             self._rounds.hear(session.number, report.rounds, clock, witness)
         self._rounds.hear_retries(report.retrying)
         if session.is_adrift(report, clock):
@@ -243,13 +244,13 @@ class Sessions:
             return math.inf
         unsure = sum(session.offers(need).unsure for session in self)
         counted = unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
-        return max(counted, len(self.missing(need, patience) or ()))
+        ran_out = self.hearing.ran_out(patience, self.outlook.greeted)
+        return max(counted, len(self._missing.workers(need, ran_out, ran_out) or ()))
 
     def missing(self, need: Need, patience: float) -> set[int] | None:
         """The ids of such workers that would still be awaited if they had seats. None if it cannot tell."""
-        if not awaits_by_name(patience):
-            return set()
-        return self._missing.workers(need, self.hearing.ran_out(patience, self.outlook.greeted))
+        ran_out = self.hearing.ran_out(patience, self.outlook.greeted)
+        return self._missing.workers(need, ran_out, min(ran_out, self.hearing.all_back(self.outlook.greeted)))
 
     def excused(self, need: Need, wait_s: float) -> int:
         """At most so many such workers are on their way back from a gateway's or a relay's trouble."""
@@ -354,9 +355,9 @@ class Sessions:
         )
 
     def _review_missing(self, greeted: float, clock: float) -> None:
-        patience, fleet = self.patience if self.needs else 0.0, self._missing.fleet
+        patience, fleet = max(self.patience, LONGEST_GRACE_S) if self.needs else 0.0, self._missing.fleet
         self._ran_out = self.hearing.ran_out(patience, greeted)
-        self._missing.review(self._ran_out, awaits_by_name(patience), clock)
+        self._missing.review(self._ran_out, bool(self.needs), clock)
         for session in self if self._missing.fleet is not fleet else ():
             session.updated_at = -math.inf
 
@@ -374,8 +375,11 @@ class Sessions:
         """The silence of two workers, on one gateway or one node, may be the node's. One's is its own."""
         at, _ = session.deafness
         if at > max(session.deaf_at, session.heard - LONGEST_GRACE_S):
-            siblings = self._on_node_of(session)
-            if sum(each.deafness[1] for each in siblings if abs(each.deafness[0] - at) < 2 * BEAT_S) > 1:
+            siblings = list(self._on_node_of(session))
+            deaf = [each for each in siblings if abs(each.deafness[0] - at) < 2 * BEAT_S]
+            if sum(each.deafness[1] for each in deaf) > 1:
+                if all(each in deaf or each.lost or not each.load.workers for each in siblings):
+                    session.stranded_at = max(session.stranded_at, cut_off_at)
                 session.deaf_at, session.cut_off_at = at, max(session.cut_off_at, cut_off_at)
                 self.hearing.stop(at - UNHEARD_S, at, is_deaf=cut_off_at > at - BEAT_S)
 

@@ -29,7 +29,7 @@ from tallyhouse.rounds.leading.seating.waits import Wait, Waits
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.rounds.replicated.state import SeatLog
-from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S, awaits_by_name
+from tallyhouse.timers import GATEWAY_SILENT_S, LONGEST_GRACE_S, RECONNECT_S, is_worth_logging
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
 from tallyhouse.wire.columns import Column
@@ -44,6 +44,7 @@ class Witness(NamedTuple):
     silent_since: float = -math.inf  # see `Report`
     deaf_at: float = -math.inf  # see sessions.py
     cut_off_at: float = -math.inf
+    stranded_at: float = -math.inf
     hearing: Hearing = Hearing()  # the cluster's
     has_relapse: bool = True  # a worker may have come back and fallen silent again, with no leader told
     has_stayed_open: bool = True  # since it last had a leader, so no outage has hidden its workers' fates
@@ -236,6 +237,10 @@ class SeatTable:
         if self.waits.unheard and (returned := share.running & ~ran_before):
             for each in self.shares.values():
                 each.silenced &= ~returned
+        if self.waits.stranded:
+            excused = bitmaps.union(unpack(each.seats) for each in report.absences)
+            known = attempts.still_current(report.progress) & ~excused if witness.has_stayed_open else 0
+            self.waits.account_for(share.running & ~ran_before, known)
         if lost or report.absences or report.ended or share.behind_relays:
             lost |= self._await_workers(share, report, lost, witness, clock)
         is_for_log = is_for_log or self.has_unlogged_waits()
@@ -273,7 +278,9 @@ class SeatTable:
             silenced &= ~seats
             share.behind_relays |= seats if absence.is_connected else 0
             if absence.is_excused:
-                waits.await_lost(seats & ~settled, absence.since)
+                back = seats & held & ~(lost | waits.shared)
+                waits.await_lost(back & ~settled, absence.since, is_stranded=False)
+                waits.await_lost(seats & ~(back | settled), absence.since)
                 continue
             if closed := seats & (lost | share.silenced & waits.unheard) & ~held:
                 share.silenced &= ~closed
@@ -283,13 +290,15 @@ class SeatTable:
         if report.also_silent:
             silenced |= lost & unpack(report.also_silent)
         since, patience = min(witness.silent_since, report.silent_since), waits.patience
-        if silenced and (awaits_by_name(patience) or since > witness.hearing.ran_out(patience, clock)):
+        if silenced and (is_worth_logging(patience) or since > witness.hearing.ran_out(patience, clock)):
             waits.await_silent(silenced, since)
             share.silenced |= silenced & ~held
             for progress in report.progress:
                 self._unacknowledged |= silenced & unpack(progress.unheard) & self.attempts.reached
         if clock < witness.deaf_at + LONGEST_GRACE_S:
-            waits.await_lost(silenced, witness.deaf_at)
+            waits.await_lost(silenced, witness.deaf_at, is_stranded=False)
+        if clock < witness.stranded_at + LONGEST_GRACE_S:
+            waits.await_lost(lost & ~ended, witness.stranded_at)
         return shortened
 
     def _end(self, seats: Bitmap) -> None:
@@ -297,8 +306,7 @@ class SeatTable:
         self._ended |= seats
 
     def has_unlogged_waits(self) -> bool:
-        """A brief patience is not worth logging: a new leader starts it again."""
-        if not awaits_by_name(self.waits.patience):
+        if not is_worth_logging(self.waits.patience):
             return False
         (logged, waits), absent = self._logged, self._absent()
         if absent != logged & ~self.fresh:
@@ -433,7 +441,7 @@ class SeatTable:
         log = self.attempts.to_log(self.zones(), version)
         log.unshared = pack(self.attempts.redealt & ~self.waits.shared)
         log.dropped = pack(self.attempts.dropped | self._unacknowledged)
-        if awaits_by_name(self.waits.patience):
+        if is_worth_logging(self.waits.patience):
             absent = self._absent()
             waits = self.waits.to_log(absent) if absent else []
             log.awaited = [(since, is_closed, pack(seats)) for since, is_closed, seats in waits]

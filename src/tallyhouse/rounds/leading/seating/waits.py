@@ -2,15 +2,15 @@
 
     how the worker was lost              its seat is awaited for       and is dealt to no other for
     it fell silent                       the round's patience          -
-    its gateway or relay was in trouble  the round's patience          a grace
-    its own connection closed            that, but a grace at most     the time to dial again
+    its gateway or relay was in trouble  that, and every way back      a grace
+    its own connection closed            a grace                       the time to dial again
     it drained, or was seen to end       -                             -
 
 An awaited seat stays in the base. That wait is counted on the clock in hearing.py, which may stand still
 for long. So the same wait is also counted in plain time, after which another worker may be offered the seat.
 
 A wait does not end when its worker is back, since a running seat is labelled so anyway. It ends early only
-when that worker's fate is known.
+when that worker's fate is known. But a worker that is back is no longer stranded (see timers.py).
 
 The log has the start of each wait, and a new leader goes on with it: see presence/succession.py.
 """
@@ -20,7 +20,7 @@ from dataclasses import dataclass
 
 from tallyhouse.rounds.leading.presence.outlook import Outlook
 from tallyhouse.rounds.leading.seating.doubts import Doubts
-from tallyhouse.timers import BEAT_S, RECONNECT_S, grace_s
+from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S, RECONNECT_S, grace_s
 from tallyhouse.wire.bitmaps import Bitmap, union
 
 LOGGED_STARTS = 32  # in one patience. Waits that began close together are logged as the last of them.
@@ -53,8 +53,11 @@ class Waits:
     __slots__ = (
         "_closed",
         "_inherited",
+        "_led_at",
         "_plain",
         "_reserved",
+        "_stranded",
+        "_unaccounted",
         "_unheard",
         "changed",
         "grace_s",
@@ -66,6 +69,9 @@ class Waits:
         self.patience, self.grace_s = patience, grace_s(patience)
         self._unheard, self._closed = Doubts(), Doubts()  # by when each wait began
         self._plain, self._reserved = Doubts(), Doubts()  # by when each ends
+        self._stranded = Doubts()  # by when each began, unless the patience covers every way back
+        self._unaccounted = 0  # likewise, seats whose gateways may have been lost with an earlier leader,
+        self._led_at = -math.inf  # before then
         self.shared = 0
         self._inherited: _Inherited | None = None
         self.changed = 0  # seats whose waits have begun or ended; the owner clears it
@@ -76,6 +82,8 @@ class Waits:
         logged = gone | union(seats for *_, seats in waits)
         self._inherited = _Inherited(clock, orphans | logged, orphans, waits, reserved, clock)
         self._plain.add(orphans, clock + self.patience)
+        if self.patience < LONGEST_GRACE_S:
+            self._unaccounted, self._led_at = self._inherited.unheard, clock
         for since, is_closed, seats in waits:
             self._plain.add(seats, since + (self.grace_s if is_closed else self.patience))
             self.reserve(seats, since + (min(self.grace_s, RECONNECT_S) if is_closed else self.grace_s))
@@ -89,10 +97,21 @@ class Waits:
         self._unheard.add(seats, heard_at)
         self.changed |= seats
 
-    def await_lost(self, seats: Bitmap, since: float) -> None:
-        """Their gateway or relay was lost, lags or sent them away."""
+    def await_lost(self, seats: Bitmap, since: float, is_stranded: bool = True) -> None:
+        """Their gateway or relay was lost, lags or sent them away. Or else it only heard them badly."""
         self.await_silent(seats, since)
         self.reserve(seats, since + self.grace_s)
+        if is_stranded and self.patience < LONGEST_GRACE_S:
+            self._stranded.add(seats, since)
+
+    @property
+    def stranded(self) -> Bitmap:
+        return self._stranded.all | self._unaccounted
+
+    def account_for(self, returned: Bitmap, known: Bitmap) -> None:
+        """Some seats' workers are back. A gateway that outlived the last leader knows of the others'."""
+        self._stranded.discard(returned & ~self.shared)
+        self._unaccounted &= ~(returned | known) | self.shared
 
     def await_closed(self, seats: Bitmap, since: float) -> None:
         self._closed.add(seats, since)
@@ -114,6 +133,7 @@ class Waits:
     def end(self, seats: Bitmap) -> None:
         """Their workers have let them go."""
         self.cut_short(seats)
+        self.account_for(seats, 0)
         for doubts in self._closed, self._reserved, *([self._inherited.reserved] if self._inherited else ()):
             doubts.discard(seats & ~self.shared)
 
@@ -124,7 +144,8 @@ class Waits:
     @property
     def begun(self) -> Bitmap:
         """Those that were awaited when last asked for, or have been since."""
-        return self._unheard.all | self._closed.all | (self._inherited.seats if self._inherited else 0)
+        inherited = self._inherited.seats if self._inherited else 0
+        return self._unheard.all | self._closed.all | self._stranded.all | inherited
 
     @property
     def unheard(self) -> Bitmap:
@@ -138,6 +159,11 @@ class Waits:
             seats |= self._unheard.after(hearing.ran_out(self.patience, greeted))
         if self._closed.all:  # no loss of packets closes a connection
             seats |= self._closed.after(hearing.ran_out(self.grace_s, greeted, minds_loss=False))
+        if self.stranded:
+            all_back = hearing.all_back(greeted)
+            if min(self._led_at, outlook.orphaned_at) <= all_back:
+                self._unaccounted = 0
+            seats |= self._stranded.after(all_back) | self._unaccounted
         return seats
 
     def reserved(self, outlook: Outlook) -> Bitmap:
@@ -160,6 +186,11 @@ class Waits:
         step_s, waits = max(BEAT_S, self.patience / LOGGED_STARTS), list[Wait]()
         for is_closed, doubts in (False, self._unheard), (True, self._closed):
             earlier = self._inherited.starts(is_closed) if self._inherited else []
+            earlier += (
+                []
+                if is_closed
+                else [*self._stranded.items(), (self._led_at, self._unaccounted & ~self.begun)]
+            )
             rest, start = seats, math.inf
             for since, some in sorted([*doubts.items(), *earlier], reverse=True):
                 if some := some & rest:

@@ -1,0 +1,175 @@
+"""Workers that the cluster's own trouble puts out of reach keep their seats, however short the patience."""
+
+import pytest
+
+from tallyhouse.wire.frames import frame
+from tallyhouse.wire.worker import BEAT
+from tests.seats.bench import Bench
+from tests.seats.test_roll_call import move, outcome
+
+
+def freeze_node(bench, workers):
+    bench.nodes["a"].freeze(gone=True)
+
+
+def freeze_gateway(bench, workers):
+    bench.nodes["a"].freeze()
+
+
+def kill_node(bench, workers):
+    bench.nodes["a"].kill()
+
+
+def freeze_leaders_node(bench, workers):
+    bench.nodes["a"].freeze(gone=True)
+    bench.run(0.2, leaders=False)
+    bench.elect()
+
+
+def freeze_node_and_then_elect(bench, workers):
+    bench.nodes["a"].freeze(gone=True)
+    bench.run(1.25)
+    bench.elect()
+
+
+def cut_from_workers(bench, workers):
+    for worker in workers:
+        worker.send = lambda data: None
+
+
+faults = pytest.mark.parametrize(
+    "fault",
+    [
+        freeze_node,
+        freeze_gateway,
+        kill_node,
+        freeze_leaders_node,
+        freeze_node_and_then_elect,
+        cut_from_workers,
+    ],
+)
+
+
+def strand(bench, workers, fault, meanwhile=lambda: None):
+    back_at = bench.now + 1.5
+    fault(bench, workers)
+    meanwhile()
+    bench.run(back_at - bench.now)
+    for worker in workers:
+        vars(worker).pop("send", None)
+        move(worker, "b")
+
+
+@faults
+@pytest.mark.parametrize("deadline", [2, 3])
+def test_a_stranded_worker_keeps_its_seat(fault, deadline):
+    bench = Bench(fanout=6, deadline=deadline)
+    workers = bench.hire("aabbcc", work_s=0.5)
+    bench.submit()
+    bench.run(0.25)
+    strand(bench, workers[:2], fault)
+    bench.run(1.5)
+    assert outcome(bench) == [("complete", {"fresh": 6})]
+
+
+@faults
+def test_a_round_that_starts_meanwhile_waits_for_them(fault):
+    bench = Bench(fanout=6, deadline=2)
+    workers = bench.hire("aabbcc", work_s=0.05)
+    bench.run(0.5)
+    starts = bench.now + 1.1
+    strand(bench, workers[:2], fault, lambda: (bench.run(starts - bench.now), bench.submit()))
+    bench.run(1.2)
+    assert outcome(bench) == [("complete", {"fresh": 6})]
+
+
+@pytest.mark.parametrize("fault", [freeze_node, kill_node, freeze_leaders_node])
+def test_no_seat_waits_for_a_worker_once_all_are_back(fault):
+    bench = Bench(fanout=8, deadline=2)
+    workers = bench.hire("aabbcc", work_s=0.05)
+    bench.run(0.5)
+    strand(bench, workers[:2], fault)
+    bench.run(0.1)
+    bench.submit()
+    bench.run(0.3)
+    assert outcome(bench) == [("complete", {"fresh": 6, "unoffered": 2})]
+
+
+def test_the_round_is_partial_if_its_deadline_comes_first():
+    bench = Bench(deadline=2)
+    bench.hire("abc", work_s=1.2)
+    bench.submit()
+    bench.run(0.8)
+    bench.nodes["a"].freeze(gone=True)
+    bench.run(1.3)
+    assert outcome(bench) == [("partial", {"fresh": 2, "unknown": 1})]
+
+
+def test_a_worker_that_died_with_its_node_is_awaited_for_one_way_back():
+    bench = Bench(patience=0.2)
+    bench.hire("abc", work_s=0.5)
+    bench.submit()
+    bench.run(0.3)
+    bench.nodes["a"].kill()
+    bench.run(2.8)
+    assert not bench.seals
+    bench.run(0.4)
+    assert outcome(bench) == [("complete", {"fresh": 2, "silent": 1})]
+
+
+@pytest.mark.parametrize("elects", [False, True])
+def test_the_dead_of_other_nodes_are_not_awaited_meanwhile(elects):
+    bench = Bench(fanout=6, deadline=2)
+    stranded, dead, *_ = bench.hire("abbbcc", work_s=0.5)
+    bench.run(0.5)
+    bench.submit()
+    bench.run(0.25)
+    dead.freeze()
+    bench.nodes["a"].kill()
+    if elects:
+        bench.elect()
+    move(stranded, "c")
+    bench.run(1.3)
+    assert outcome(bench) == [("complete", {"fresh": 5, "silent": 1})]
+
+
+def trickle(bench, uploader, seconds):
+    send, upload, held = uploader.send, frame(BEAT, bytes(400_000)), []
+    uploader.send = held.append
+    for _ in range(round(seconds / 0.05)):
+        send(upload[:2000])
+        upload = upload[2000:]
+        bench.run(0.05)
+    del uploader.send
+    send(upload + b"".join(held))
+
+
+@pytest.mark.parametrize("queue_s", [0.5, 1.4])
+@pytest.mark.parametrize("node", "ab")
+def test_a_slow_upload_to_any_gateway_excuses_the_workers_that_may_share_its_link(node, queue_s):
+    bench = Bench(fanout=20, deadline=2, needs=["t"])
+    _, far = bench.hire("a" * 11, work_s=0, tags=["t"]), bench.hire("a" * 9, work_s=0.6, tags=["t"])
+    uploader, _ = bench.hire(node * 2)
+    bench.run(1)
+    bench.submit()
+    queued = []
+    for worker in far:
+        worker.send = lambda data, worker=worker: queued.append((worker, data))
+    trickle(bench, uploader, queue_s)
+    for worker in far:
+        del worker.send
+    for worker, data in queued:
+        worker.send(data)
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 20})]
+
+
+def test_endless_uploads_hold_up_the_verdict_on_the_dead_for_two_seconds_at_most():
+    bench = Bench(patience=0.2, needs=["t"])
+    dead, *_ = bench.hire("aaa", work_s=0.5, tags=["t"])
+    uploader, _ = bench.hire("bb")
+    bench.submit()
+    bench.run(0.3)
+    dead.freeze()
+    trickle(bench, uploader, 2.4)
+    assert outcome(bench) == [("complete", {"fresh": 2, "silent": 1})]
