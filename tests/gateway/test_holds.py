@@ -10,7 +10,7 @@ from tallyhouse.gateway.outbox import GIVEN
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.leases import CONNECTION_BITS, connections_of
 from tallyhouse.gateway.seating import _dealing, _holds
-from tallyhouse.gateway.seating.assignment import Holds
+from tallyhouse.gateway.seating.holds import Holds
 from tallyhouse.gateway.table import Table
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT

@@ -7,7 +7,8 @@ described, so a description is the whole truth as this gateway knows it, but for
 - A worker that has had a seat keeps its hold until the round is forgotten, and so is never given another.
   When it lets the seat go, or its connection closes, the hold only loses its lease.
 - But one whose seat another worker answered first has counted for nothing. It is **unseated**, and may have
-  another. So may one whose seat was recalled, once the leader **readmits** it.
+  another. So may one whose seat was recalled, once the leader **readmits** it. Both hold at any gateway
+  where it has had that seat, unless a result of its own was refused there.
 - A hold whose connection closed before the task was acknowledged is dropped. If the task did
   arrive, the worker says so when it connects again.
 - A lease and a seat make at most one hold, however often the worker names it.
@@ -20,7 +21,6 @@ import math
 from array import array
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -36,44 +36,20 @@ from tallyhouse.gateway.presence.leases import (
 )
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, _holds
+from tallyhouse.gateway.seating.holds import HOLD_BYTES, Holds
 from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import Need
+from tallyhouse.model.outcome import LAST_FAILURE, Code
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
 from tallyhouse.wire.columns import Column, among, true_at
-from tallyhouse.wire.mesh import Absence, Alike, FillSeats, Progress, RoundSeats, Terms
+from tallyhouse.wire.mesh import HOLDER, Absence, Alike, FillSeats, Progress, RoundSeats, Terms
 
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
 NO_SEAT = -1  # in the hold of a worker that answered through another gateway
 ALL_SEATS = -1  # as a bitmap
 EARLY_OFFERS = 3  # that an unseated worker may hand back, as they can overtake the end of its last task
-
-
-class Holds(NamedTuple):
-    """Columns of 64-bit numbers."""
-
-    workers: Column
-    leases: Column
-    seats: Column
-    attempts: Column
-    tasks: Column
-
-    def take(self, rows: Column | slice) -> "Holds":
-        return Holds(*(column[rows] for column in self))
-
-    def named(self, rows: Column) -> bytes:
-        """These as HOLDER rows."""
-        return bytes(np.column_stack((self.seats[rows], self.workers[rows])).astype("<i8").tobytes())
-
-    def of(self, attempt: int, seats: Bitmap) -> bytes:
-        return self.named(bitmaps.contains(seats, self.seats) & (self.attempts == attempt))
-
-    def packed(self) -> bytearray:
-        return bytearray(np.concatenate(self, dtype="i8").data)
-
-
-HOLD_BYTES = 8 * len(Holds._fields)
 
 
 class _Offers(Struct, gc=False):
@@ -154,6 +130,8 @@ class Assignment(Struct, eq=False, gc=False):
     saved: dict[int, bytes] | None = None  # the states of waiting seats
     _early_offers: dict[int, int] = {}  # those left, by unseated worker
     _recalled: tuple[tuple[int, int], ...] = ()  # workers, each with the seat that it had
+    _declined: tuple[tuple[int, int], ...] = ()  # likewise, that it handed back as it had another
+    _refused: frozenset[int] = frozenset()  # workers whose results failed, or were their second
     _later_attempts: dict[int, Bitmap] = {}  # the dealt seats past attempt 0
     _offers: dict[int, _Offers] = {}  # by attempt
     _absences: Absences = {}  # of leases that have closed
@@ -255,9 +233,16 @@ class Assignment(Struct, eq=False, gc=False):
             self.saved = (self.saved or {}) | dict(order.saved)
         if order.answered:
             self._add_answerers(memoryview(order.answered).cast("q"))
-        if order.readmits and self._recalled:
-            self.unseat(*np.array(self._recalled, "i8").T)
-            self._recalled = ()
+        if order.readmits:
+            self._readmit(np.frombuffer(order.readmits, HOLDER))
+
+    def _readmit(self, holders: Column) -> None:
+        pairs = set(zip(holders["worker"].astype("i8").tolist(), holders["seat"].tolist(), strict=True))
+        self._recalled = tuple(pair for pair in self._recalled if pair not in pairs)
+        holds = self.holds.take(self.holds.leases != NO_LEASE)
+        pairs -= set(zip(holds.workers.tolist(), holds.seats.tolist(), strict=True))
+        if free := [pair for pair in sorted(pairs) if pair[0] not in self._refused]:
+            self.unseat(*np.array(free, "i8").T)
 
     def seat(self, connections: Column, seats: Bitmap, offer: int, roster: Roster) -> bytes:
         """Gives these workers, whose tasks have been counted, the first of the seats. Returns GIVEN rows."""
@@ -283,14 +268,33 @@ class Assignment(Struct, eq=False, gc=False):
         else:
             self.note_change()
 
+    def refuse(self, worker: int, seat: int, outcome: int) -> None:
+        """The leader hears of a second seat only the first time that this worker answers it."""
+        if outcome == Code.SECOND_SEAT:
+            holds = self.holds
+            for attempt in holds.attempts[(holds.workers == worker) & (holds.seats == seat)].tolist():
+                self._offers_of(attempt).handed_back |= 1 << seat
+        self._refused |= {worker}
+        self._recalled = tuple(pair for pair in self._recalled if pair[0] != worker)
+        self.end_hold(worker, seat, has_failed=outcome <= LAST_FAILURE)
+
+    def beaten(self, taken: list[tuple[int, int]]) -> Holds:
+        """The holds of other workers than these seats' answerers, that have counted for nothing."""
+        holds, (seats, answerers) = self.holds, np.array(sorted(taken), "i8").T
+        places = np.searchsorted(seats, holds.seats).clip(max=len(seats) - 1)
+        is_other = (seats[places] == holds.seats) & (answerers[places] != holds.workers)
+        return holds.take(is_other & ((holds.leases != NO_LEASE) | ~np.isin(holds.workers, [*self._refused])))
+
     def unseat(self, workers: Column, seats: Column) -> None:
         """Each of these workers, from the seat beside it."""
         pairs, holds = set(zip(workers.tolist(), seats.tolist(), strict=True)), self.holds
-        is_theirs = among(holds.seats, np.sort(seats))
+        pairs.update(pair for pair in self._declined if pair[0] in workers)
+        is_theirs = among(holds.workers, np.sort(workers))
         found = zip(holds.workers[is_theirs].tolist(), holds.seats[is_theirs].tolist(), strict=True)
         is_theirs[true_at(is_theirs)] = [pair in pairs for pair in found]
         self._ended |= bitmaps.of_numbers(holds.seats[is_theirs & (holds.leases != NO_LEASE)])
         self.rows = holds.take(~is_theirs).packed()
+        self._declined = tuple(pair for pair in self._declined if pair not in pairs)
         for worker, _ in pairs:
             self._early_offers.setdefault(worker, EARLY_OFFERS)
         self.note_change()
@@ -302,6 +306,8 @@ class Assignment(Struct, eq=False, gc=False):
             self.unseat(np.array([worker]), np.array([seat]))
         else:
             self.end_hold(worker, seat)
+            if is_declined and worker not in self._early_offers:
+                self._declined += ((worker, seat),)
         offers = self._offers_of(attempt)
         if is_leaving:
             offers.drained |= 1 << seat
@@ -367,7 +373,7 @@ class Assignment(Struct, eq=False, gc=False):
             seated_by_tag=self._seated_by_tag(self.panel, roster, able) if self.panel else None,
             finished=finished,
             holders=holders,
-            has_recalled=bool(self._recalled),
+            recalled=array("q", [each for pair in self._recalled for each in pair[::-1]]).tobytes(),
             ended=pack(self._ended),
             also_silent=also_silent,
             silent_since=leases.last_frame(self.awaited) - zero if is_dated else math.inf,

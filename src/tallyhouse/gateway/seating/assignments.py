@@ -18,10 +18,11 @@ import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.gateway.lanes import of_rounds
-from tallyhouse.gateway.presence.leases import NO_LEASE, Leases, connections_of
+from tallyhouse.gateway.presence.leases import Leases, connections_of
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, descriptions
-from tallyhouse.gateway.seating.assignment import EXPIRY_S, Assignment, Holds, Register
+from tallyhouse.gateway.seating.assignment import EXPIRY_S, Assignment, Register
+from tallyhouse.gateway.seating.holds import Holds
 from tallyhouse.model.job import DAY
 from tallyhouse.model.outcome import BLAMELESS, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S
@@ -114,7 +115,7 @@ class SeatAssignments:
     def _fill(self, round_: Assignment, order: FillSeats, zero: float) -> Assignment:
         round_.terms, round_.zero = order.terms or round_.terms, zero
         round_.fill(order)
-        self.has_unseated |= order.readmits
+        self.has_unseated |= bool(order.readmits)
         if terms := order.terms:
             round_.take_terms(terms)
             round_.may_close_at = zero + terms.hold
@@ -203,7 +204,7 @@ class SeatAssignments:
             if round_ and outcome == Code.SEAT_TAKEN:
                 beaten.setdefault(round_, []).append((worker, seat))
             elif round_:
-                round_.end_hold(worker, seat, has_failed=outcome <= LAST_FAILURE)
+                round_.refuse(worker, seat, outcome)
                 connection = self._roster.connection_of.get(worker)
                 if connection and round_.need and outcome <= LAST_FAILURE and outcome not in BLAMELESS:
                     round_.blamed[connection] = self._roster.benching.note_failure(round_.need, connection)
@@ -216,12 +217,9 @@ class SeatAssignments:
 
         Returns those workers' connections, and the seat of each.
         """
-        holds, (seats, answerers) = round_.holds, np.array(sorted(taken), "i8").T
-        places = np.searchsorted(seats, holds.seats).clip(max=len(seats) - 1)
-        is_other = (seats[places] == holds.seats) & (answerers[places] != holds.workers)
-        others = holds.take(is_other & (holds.leases != NO_LEASE))
+        others = round_.beaten(taken)
         round_.unseat(others.workers, others.seats)
-        round_.waiting &= ~bitmaps.of_numbers(seats)
+        round_.waiting &= ~bitmaps.union(1 << seat for seat, _ in taken)
         self.has_unseated = True
         others = others.take(self._leases.is_open(others.leases))
         return connections_of(others.leases), others.seats

@@ -92,10 +92,11 @@ class RollCall:
     def readmit(self, open_round: OpenRound) -> None:
         """The workers whose seats were recalled: see moves.py."""
         table = open_round.seats
-        for session in self._sessions if table.attempts.started else ():
-            if (share := table.shares.get(session.number)) and share.has_recalled:
+        recalled = b"".join(share.recalled for share in table.shares.values())
+        for session in self._sessions if recalled else ():
+            if session.number in table.shares:
                 table.readmit(session.number)
-                session.next_update.fills.append(FillSeats(open_round.round.key, readmits=True))
+                session.next_update.fills.append(FillSeats(open_round.round.key, readmits=recalled))
 
     def free_workers(self, open_round: OpenRound) -> None:
         """Tell gateways of seats that were given out twice, and are answered. The loser can take another."""

@@ -182,7 +182,7 @@ class SeatTable:
     def readmit(self, session: int) -> None:
         share = self._share(session)
         share.fills += 1
-        share.has_recalled = False
+        share.recalled = b""
 
     def deal(self, session: int, seats: Bitmap) -> Share:
         """The log must have this before the gateway is told, or a new leader could miscount attempts."""
@@ -206,13 +206,13 @@ class SeatTable:
         """Replace one gateway's share with its new report, and put the seats that it has lost in doubt."""
         share, attempts = self._share(session), self.attempts
         had_queue = (
-            share.waiting or share.withdrawing or share.strangers or attempts.doubled or report.has_recalled
+            share.waiting or share.withdrawing or share.strangers or attempts.doubled or report.recalled
         )
         ran_before, given_up_before = share.running, attempts.dropped | attempts.handed_back
         share.running, share.waiting = unpack(report.running), unpack(report.waiting)
         share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
         share.finished, share.holders = report.finished, report.holders
-        share.has_recalled = report.has_recalled
+        share.recalled = report.recalled
         self._parted &= ~share.running
         self._undated &= ~share.running
         self._ended &= ~share.running
@@ -276,6 +276,7 @@ class SeatTable:
         for absence in report.absences:
             seats = unpack(absence.seats) & ~ended
             silenced &= ~seats
+            share.left |= seats
             share.behind_relays |= seats if absence.is_connected else 0
             if absence.is_excused:
                 back = seats & held & ~(lost | waits.shared)
@@ -340,7 +341,7 @@ class SeatTable:
         """By session: answered seats that it may have given out too, and has not been told of."""
         surplus = {}
         for session, share in self.shares.items() if (answered := self.fresh & self.attempts.redealt) else ():
-            if seats := answered & (share.running | share.waiting) & ~share.told_taken:
+            if seats := answered & (share.running | share.waiting | share.left) & ~share.told_taken:
                 surplus[session] = seats
         return surplus
 

@@ -28,7 +28,8 @@ class Share:
     finished: bytes = b""  # likewise
     holders: bytes = b""
     names_holders: bool = False  # it has been asked to
-    has_recalled: bool = False  # workers, as it last said, and has not since been told to readmit them
+    recalled: bytes = b""  # as it last said, unless it has since been told to readmit them
+    left: Bitmap = 0  # seats whose workers have left it, and may come back without them
     told_failures: int = 0  # `SeatTable.failure_count`, when it was last told who had failed
     told_taken: Bitmap = 0  # it has been told whose results these seats have
     strangers: int = 0  # at most so many more of its workers have had a seat, as it has yet to confirm
