@@ -97,7 +97,7 @@ def a_lagging_gateway_vouches_for_its_workers(evidence, table, outlook):
 @bug(
     SeatTable,
     "evidence",
-    PANEL.but("wrong_clock", patiences_s=(0.1,), fault_gaps_s=(2.0,)).under(slow_dials),
+    PANEL.but("wrong_clock", patiences_s=(0.1,), fault_gaps_s=(2.0,)).under(slow_dials).unguarded(),
     "the living",
 )
 def no_seat_is_held_through_an_outage(evidence, table, outlook):
@@ -125,9 +125,9 @@ def a_moving_workers_seat_is_dealt_again(*_):
 @bug(
     Witness,
     "weigh",
-    IDLE.but("cut_from_workers", attempts=(1,), periods_s=(0.2,), patiences_s=(0.2,)).expecting(
-        no_seat_is_silent
-    ),
+    IDLE.but("cut_from_workers", attempts=(1,), periods_s=(0.2,), patiences_s=(0.2,))
+    .unguarded()
+    .expecting(no_seat_is_silent),
     LEFT,
 )
 def a_task_that_a_cut_held_up_costs_an_attempt(weigh, witness, progress, *_):
@@ -191,6 +191,7 @@ def a_workers_end_overtakes_its_result(judge, sessions, read_until, clock):
     "hear_slow",
     PANEL.but("gateway_lags", patiences_s=(0.1,), fault_gaps_s=(2.0,))
     .under(rare_reports, excused="running|unknown|open|waiting|anything")
+    .unguarded()
     .expecting(no_seat_is_silent),
     f"{LEFT}|the living",
 )

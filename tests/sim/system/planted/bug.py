@@ -1,10 +1,13 @@
 """A bug that is patched into the product from outside, with the story that brings it out."""
 
+import math
 import re
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+from tallyhouse.rounds.leading.presence.hearing import Hearing
+from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tests.sim.system.promises import Broken
 from tests.sim.system.workloads import Workload
 from tests.sim.system.world import simulate
@@ -26,6 +29,20 @@ class Story(NamedTuple):
 
     def under(self, setting, excused="$^"):
         return self._replace(setting=setting, excused=excused)
+
+    def unguarded(self):
+        """Without the waits for stranded workers and by name, which hide the loss of any briefer guard."""
+
+        @contextmanager
+        def setting():
+            with (
+                self.setting(),
+                patch.object(Hearing, "all_back", lambda *_: math.inf),
+                patch.object(Sessions, "missing", lambda *_: set()),
+            ):
+                yield
+
+        return self._replace(setting=setting)
 
     def expecting(self, check):
         return self._replace(check=check)

@@ -120,7 +120,7 @@ def lagging_gateways_seats_are_silent(judge, sessions, *arguments):
                 sessions._rounds.touch([key])
 
 
-@bug(Sessions, "judge", PANEL.but("slow_greeting", patiences_s=(0.4,)), HELD)
+@bug(Sessions, "judge", PANEL.but("slow_greeting", patiences_s=(0.4,)).unguarded(), HELD)
 def patience_runs_while_workers_wait_for_a_greeting(judge, sessions, read_until, clock):
     judge(sessions, read_until, clock)
     sessions.outlook = sessions.outlook._replace(greeted=clock, horizon=clock)
@@ -132,7 +132,10 @@ def the_clock_of_patience_never_stops(*_, **__):
 
 
 @bug(
-    Hearing, "upset", PANEL.but("two_losses", patiences_s=(1.0,), fault_gaps_s=(0.4,)).under(slow_dials), HELD
+    Hearing,
+    "upset",
+    PANEL.but("two_losses", patiences_s=(1.0,), fault_gaps_s=(0.4,)).under(slow_dials).unguarded(),
+    HELD,
 )
 def a_second_lost_gateway_renews_no_patience(*_):
     pass
@@ -143,7 +146,7 @@ def deaf_gateways_are_believed(note_deafness, sessions, session, cut_off_at):
     session.deaf_at = -math.inf
 
 
-@bug(Outages, "grace_ends", PANEL.but("no_majority", patiences_s=(0.2,)).under(slow_moves), HELD)
+@bug(Outages, "grace_ends", PANEL.but("no_majority", patiences_s=(0.2,)).under(slow_moves).unguarded(), HELD)
 def no_patience_after_an_outage(*_):
     return -math.inf
 
@@ -154,7 +157,7 @@ def patience_runs_while_the_leader_is_frozen(judge, sessions, read_until, clock)
         judge(sessions, read_until, clock)
 
 
-@bug(Sessions, "judge", PANEL.but("slow_welcome", patiences_s=(0.15,)), HELD)
+@bug(Sessions, "judge", PANEL.but("slow_welcome", patiences_s=(0.15,)).unguarded(), HELD)
 def patience_runs_until_a_workers_inventory_comes(judge, sessions, read_until, clock):
     judge(sessions, read_until, clock)
     sessions.outlook = sessions.outlook._replace(greeted=sessions.outlook.horizon)
@@ -165,7 +168,7 @@ def splits_go_unnoticed(*_):
     pass
 
 
-@bug(Forwarder, "to_leader", PANEL.but("bridge", patiences_s=(0.2,)), "promise 4")
+@bug(Forwarder, "to_leader", PANEL.but("bridge", patiences_s=(0.2,)).unguarded(), "promise 4")
 def followers_never_relay(*_):
     pass
 
@@ -179,12 +182,12 @@ def waiting_seats_leave_the_base(begin_sealing, tending, open_round, labels, *mo
     return begin_sealing(tending, open_round, labels, *more)
 
 
-@bug(Sessions, "unheard", COUNTED.but("blackout", "worker_pauses"), WAITING)
+@bug(Sessions, "unheard", COUNTED.but("blackout", "worker_pauses").unguarded(), WAITING)
 def no_seat_waits_for_a_silent_worker(*_):
     return 0
 
 
-@bug(Sessions, "excused", COUNTED.but("sent_away"), WAITING)
+@bug(Sessions, "excused", COUNTED.but("sent_away").unguarded(), WAITING)
 def no_seat_waits_for_a_moving_worker(*_):
     return 0
 
@@ -192,9 +195,9 @@ def no_seat_waits_for_a_moving_worker(*_):
 @bug(
     Outlook,
     "expects_workers",
-    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.1,), patiences_s=(0.75,)).under(
-        lambda: patch("tallyhouse.worker.dialer.BROKEN_PAUSE_S", 0.3)
-    ),
+    IDLE.but("kill_gateway", late_policies=("refuse",), periods_s=(0.1,), patiences_s=(0.75,))
+    .under(lambda: patch("tallyhouse.worker.dialer.BROKEN_PAUSE_S", 0.3))
+    .unguarded(),
     WAITING,
 )
 def no_seat_waits_for_a_lost_gateways_workers(*_):
