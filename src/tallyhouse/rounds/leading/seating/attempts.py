@@ -23,6 +23,8 @@ An attempt is also **excused** if nothing shows that its worker let the seat dow
 its gateway and has not been heard since, or it has connected again without ever having had the task.
 """
 
+from collections.abc import Container
+
 import numpy as np
 
 from tallyhouse.rounds.replicated.state import SeatLog
@@ -64,6 +66,7 @@ class Attempts:
         self.started = 0  # by a worker, in an attempt that cost nothing
         self.excused = self._acknowledged = 0  # in the current attempt
         self.unacknowledged: dict[int, tuple[int, float]] = {}  # by seat: its worker, and when that was told
+        self._twice_unacknowledged = 0  # by two workers in one attempt, of which that names the first
         self.moving = 0  # about to be dealt again, though their workers keep them meanwhile,
         self.doubled = 0  # and those that have been, until one of the two has let go. Neither is logged.
         self.sent = self.reached = self.dropped = self.drained = self.handed_back = (
@@ -159,7 +162,13 @@ class Attempts:
             unsure = current & ~self._acknowledged
             for seat, worker in np.frombuffer(progress.unacknowledged, HOLDER).tolist():
                 if unsure >> seat & 1:
-                    self.unacknowledged.setdefault(seat, (worker, clock))
+                    first, _ = self.unacknowledged.setdefault(seat, (worker, clock))
+                    self._twice_unacknowledged |= (first != worker) << seat
+
+    def sent_to_others_than(self, workers: Container[int]) -> Bitmap:
+        """Seats whose unacknowledged tasks surely went to none of these."""
+        named = (1 << seat for seat, (worker, _) in self.unacknowledged.items() if worker not in workers)
+        return bitmaps.union(named) & ~self._twice_unacknowledged
 
     def _forget_workers(self, seats: Bitmap) -> None:
         for seat in [seat for seat in self.unacknowledged if seats >> seat & 1]:

@@ -13,7 +13,7 @@ and a seat may be owed by a worker that is on no roll, since it is draining or b
 worker accounts only for one that a gateway has named as its holder.
 
 That includes a seat whose last task was never acknowledged, if a worker that has reconnected since is among
-those names. It may be that task's worker, back without it.
+those names. It may be that task's worker, back without it, unless a gateway has named another.
 """
 
 import numpy as np
@@ -46,7 +46,9 @@ class RollCall:
         lost = labels.silent | retried
         untaken = labels.unoffered | (lost and lost & ~whole_table(seating).taken(self._sessions.outlook))
         unconfirmed = labels.silent and labels.silent & table.unconfirmed & ~untaken
-        if unconfirmed and not len(returners := self.returners.since(seating.round.started)):
+        if unconfirmed and len(returners := self.returners.since(seating.round.started)):
+            unconfirmed &= ~table.attempts.sent_to_others_than(set(returners.tolist()))
+        else:
             unconfirmed = 0
         if not (untaken or unconfirmed):
             return labels
