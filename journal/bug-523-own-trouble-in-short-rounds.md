@@ -20,7 +20,6 @@ bounds: every round was complete, and p99 went from 1,056 to 1,093 ms, in one ru
 
 **What a tester broke.** An independent model tester found that busy workers with values over 1 KB send no bare beats. Their gateway took itself for deaf, and every round waited to its deadline for a death wave.
 Whole frames from most of its workers now show that it can hear: see `tests/seats/test_busy_survivors.py`. Counting parts of frames too let one seal in 795 call a live worker silent on a full link.
-If most workers freeze beside only such busy ones, rounds still wait until those are disconnected.
 
 ## The second fix
 

@@ -1,0 +1,49 @@
+"""The seats of the dead do not stay unknown past their patience."""
+
+from tallyhouse.wire.frames import frame
+from tallyhouse.wire.worker import BEAT
+from tests.seats.bench import Bench
+from tests.seats.test_roll_call import outcome
+
+
+def test_most_workers_freeze_beside_a_few_that_only_ever_upload():
+    bench = Bench(fanout=30, floor=0.2, deadline=2, every=0.2, input=0, late="refuse")
+    busy, dying = bench.hire("a" * 9, work_s=0), bench.hire("a" * 21, work_s=0.3)
+    for worker in busy:
+        worker.send = lambda data, send=worker.send: send(data + frame(BEAT, bytes(2000)))
+    bench.run(1)
+    earlier = len(bench.seals)
+    for worker in dying:
+        worker.freeze()
+    bench.run(4)
+    seals = bench.seals[earlier:]
+    assert {seal.status for seal in seals} == {"complete"} and seals[-1].fresh == 9
+    assert max(seal.elapsed for seal in seals) < 1.5
+
+
+def test_a_seat_whose_last_task_went_to_a_dead_worker_does_not_wait_for_another_that_reconnected():
+    bench = Bench(fanout=2, floor=0.5, deadline=30, attempts=2)
+    bench.hire("a", work_s=0)
+    [first] = bench.hire("a")
+    bench.submit(key="k")
+    bench.run(0.5)
+    first.hang_up()
+    bench.run(2.7)
+    [second] = bench.hire("a")
+    second.freeze()
+    bench.run(0.5)
+    [other] = bench.hire("b")
+    other.hang_up()
+    other.connect("c")
+    bench.run(4)
+    assert len(second.tasks) == 1 and outcome(bench) == [("complete", {"fresh": 1, "silent": 1})]
+
+
+def test_a_round_under_its_floor_seals_once_its_silent_seat_has_no_attempt_left():
+    bench = Bench(fanout=2, floor=1.0, deadline=30, attempts=1)
+    _, [dead] = bench.hire("a", work_s=0), bench.hire("a")
+    bench.submit()
+    bench.run(0.5)
+    dead.freeze()
+    bench.run(3.5)
+    assert outcome(bench) == [("short", {"fresh": 1, "silent": 1})]
