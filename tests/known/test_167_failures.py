@@ -22,7 +22,7 @@ def test_a_rate_limit_thins_no_panel_though_the_handler_fails_on_it():
     assert full == 1
 
 
-@known("an input that kills its workers takes their other tasks along")
+@known("with no worker to spare, a round closes at its quorum before a killed one is restarted")
 def test_an_input_that_kills_workers_thins_no_other_panel():
     bench = Bench(fanout=5, quorum=0.9, deadline=30)
     bench.job(2, fanout=1, attempts=1)

@@ -8,7 +8,8 @@ Lost workers could be either. An input that ends its worker's process also takes
 ran there, and those would fail again for as long as they were asked in its company. So inputs that use up
 their attempts on lost workers, or lose workers twice, are **suspects**. New inputs are held back, and the
 suspects are asked again apart: in small groups, and then singly. A suspect that was the only one among the
-rounds that ran together keeps its short seal.
+rounds that ran together keeps its short seal. A partial round that lost workers beside such an input is
+asked again too.
 
 An input that fell short while its job was slowed by its provider is **set aside**, if the run has had a
 grade. So is one whose errors tell of an outage, since a run's last few rounds cannot slow its job. Once a
@@ -52,6 +53,8 @@ class Retries:
         self._suspects: list[Item] = []  # among the rounds that are now running together
         self._groups: deque[deque[Item]] = deque()  # of earlier suspects; the first is being sent
         self._apart = False  # the rounds that are running are one group's
+        self._deadly: set[Item] = set()  # running again, after rounds that were short for lost workers,
+        self._deadly_until = -math.inf  # and when the last of those rounds ended
         self._outages = self._slowdowns = 0
         self._graded_start = -math.inf  # the latest start of a round that has a grade
         self._is_slowed = self._has_given_up = False
@@ -105,6 +108,7 @@ class Retries:
             batch.append(sendable.popleft())
             item.outages_before, item.slowdowns_before = self._outages, self._slowdowns
         self.running += len(batch)
+        self._deadly.update(item for item in batch if item.lost_workers or item.is_excused)
         return batch
 
     def put_back(self, refused: list[Item]) -> None:
@@ -121,12 +125,15 @@ class Retries:
 
     def sealed(self, item: Item, seal: SealRecord) -> None:
         item.seal, item.asks = seal, item.asks + 1
+        self._deadly.discard(item)
         self.running -= 1
         if seal.status != "short":
             item.grade, self._graded_start = seal, max(self._graded_start, seal.started)
             if seal.status == "complete" or item.was_sealed:
                 self._end(item, seal)
                 return
+        elif (seal.silent or seal.unknown) and not _handlers_failed(seal):
+            self._deadly_until = max(self._deadly_until, seal.started + seal.elapsed)
         is_last = not self.enabled or self._has_given_up or item.fallback is not None or item.asks >= ASKS
         if is_last or seal.closed_by in ("decided", "cancelled"):
             self._settle(item)
@@ -134,7 +141,12 @@ class Retries:
             self._unsent.appendleft(item)
         elif seal.status == "short" and _may_have_lost_workers(item, seal):
             self._lost_workers(item, seal)
-        elif _fleet_was_missing(seal) or _was_disrupted(seal) or self._lost_seats_to_outage(item, seal):
+        elif (
+            self._was_taken_along(seal)
+            or _fleet_was_missing(seal)
+            or _was_disrupted(seal)
+            or self._lost_seats_to_outage(item, seal)
+        ):
             self._unsent.append(item)
         elif self._met_outage(item, seal) and not (item.had_fair_ask and seal.failed):
             self.aside.append(item)
@@ -201,6 +213,10 @@ class Retries:
             self._suspects.append(item)
         item.lost_workers |= bool(seal.silent)
 
+    def _was_taken_along(self, seal: SealRecord) -> bool:
+        is_beside = bool(self._deadly) or seal.started < self._deadly_until
+        return is_beside and seal.status == "partial" and seal.silent + seal.unknown + seal.retried > 0
+
     def _lost_seats_to_outage(self, item: Item, seal: SealRecord) -> bool:
         """The workers may be back by its seal. A report alone is not enough: a new leader's can be wrong."""
         lost = seal.silent + seal.unknown + seal.waiting + seal.unoffered + seal.retried
@@ -242,6 +258,7 @@ class Retries:
 
     def _end(self, item: Item, outcome: SealRecord | Exception) -> None:
         item.outcome = outcome
+        self._deadly.discard(item)
         self._finish(item)
 
 
