@@ -56,7 +56,8 @@ def rare_reports():
     report, reported_at = Gateway._report, {}
 
     def seldom(self, now):
-        if self.relays.stalled_s and now < reported_at.get(self, -math.inf) + 2.2:
+        is_starved = self.relays.stalled_s and now < self.stalls.stalled_at(now) + 1
+        if is_starved and now < reported_at.get(self, -math.inf) + 2.2:
             return []
         reported_at[self] = now
         return report(self, now)
