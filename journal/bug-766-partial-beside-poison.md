@@ -1,11 +1,29 @@
-# Bug 766: at the default patience, a poison input can leave a sound one partial
+# Bug 766: at the default patience, a poison input could leave a sound one partial
 
-**Found by** putting back a check that had been given a shorter patience. **It is open.**
+**Found by** putting back a check that had been given a shorter patience.
 
-**How it shows.** In a run of 3,000 with a deadline of 5 s, one sound item was `partial`. Its seal is true, and the poison input is still named.
+**How it showed.** In a run of 3,000 with a deadline of 5 s, one sound item was `partial`. With longer deadlines, sound items got fewer judges.
 
-**Cause,** inferred. Judges that the poison kills within 3 s of a round's deadline are still awaited then, so their seats stay in its base.
+**Cause.** The poison's seats and its victims' were offered again at the same moment, so they met on the same workers until their attempts ran out.
+`map` asked a partial round again only if it had seen the job lose its floor of workers.
 
-**Weighed and dropped.** `map` could ask such a round again. It would then pay twice for every round that a death wave leaves partial, which the manual leaves to `retry="thin"`.
+**Fix.** A round whose workers have all hung up, while others lived, is offered up to a grace later: `seating/suspects.py`. `map` also asks again for a partial round that lost workers
+beside one that such losses left short.
 
-**Tests.** `tests/known/test_766_partial_beside_poison.py`, which also requires that no sound item is short. `tests/client/test_explanations.py` has a fatal input at the default patience.
+| Sound rounds that lacked a judge | Before | With the first fix alone |
+| --- | --- | --- |
+| On the bench, with a deadline of 5 s | 78 of 1,032 | 0 of 1,548 |
+| On the bench, with 30 s | 50 of 1,548 | 0 of 1,548 |
+| One real run on an overloaded host, with three poison inputs | 164 | 133 |
+
+In both real runs `map` asked again, and nearly every item ended with five judges: 1,894 of 1,897 before, and all after.
+
+**What failed.** Offering the poison's seats one at a time left 22 to 40 of 1,032. Behind a relay, deaths are seen at once, so seats are offered again before any round is a suspect.
+For a handler that fails on a rate limit, putting off further attempts by 1 to 12 s raised full panels only from 98.4% to 99.2% in the model, and was dropped.
+
+**Still open.** Those two cases, and a round with no worker to spare, which promise 4 closes at its quorum: `tests/known/test_167_failures.py`.
+A partial round that seals before the poison's first is not asked again.
+
+**Tests.** `tests/seats/test_suspects.py`, `tests/client/test_taken_along.py` and `test_beside_poison.py`.
+
+**Cost.** A sound round that loses all its workers may take 3 s longer. A death wave that leaves one round of a `map` short has the partial ones beside it paid for again.
