@@ -6,8 +6,10 @@
 
 **A wrong guess.** It was first thought that nothing tells such rounds from bad rows, as their results and times are the same. Their errors differ.
 
-**Fix.** A round whose handlers raised an error that names a connection, a timeout, a rate limit or a server's status is set aside, as in a slowed job. The job's own `task_timeout` does not count.
+**Fix.** A round whose handlers raised an error that names a connection, a request's timeout, a rate limit or a server's status is set aside, as in a slowed job. The job's own `task_timeout` does not count.
 The shard does not space these probes out, so `map` rests for 3 s before each. Otherwise all would be used up in the outage's first moment.
+
+**What failed.** At first any timeout counted, and every such row was a probe. An independent model tester's 15 graded programs that looped made a run take 39 s and not 1.4. Only a request's timeout now counts, and two failed probes end it.
 
 **Weighed and dropped.** Counting failures in the order of time would hold every bad row's answer until a later round had ended.
 
@@ -15,4 +17,4 @@ The shard does not space these probes out, so `map` rests for 3 s before each. O
 
 **Tests.** `tests/client/test_last_rows.py`.
 
-**Cost.** A bad row with such an error is asked up to twice more, and at the end of a run each adds 3 s.
+**Cost.** A bad row with such an error is asked up to twice more, and such rows add up to 6 s to the end of a run.

@@ -1,6 +1,7 @@
 """An outage among a run's last inputs fails too few rounds in a row to slow the job."""
 
 import asyncio
+import subprocess
 import time
 from collections import Counter
 
@@ -40,11 +41,14 @@ def test_the_rows_that_it_failed_are_asked_again(crew, error, rows, lasting_s):
     assert statuses == ["complete"] * rows and asks == {n: 1 + n % 2 for n in range(rows)}
 
 
-def test_one_that_does_not_end_costs_each_row_one_more_ask(crew):
-    statuses, asks = through_an_outage(crew, TimeoutError(), 4, lasting_s=1000)
-    assert statuses == ["complete", "short"] * 2 and asks == {0: 1, 1: 2, 2: 1, 3: 2}
+def test_one_that_does_not_end_costs_two_more_asks(crew):
+    statuses, asks = through_an_outage(crew, ConnectionError(), 8, lasting_s=1000)
+    assert statuses == ["complete", "short"] * 4 and asks.total() == 10
 
 
-def test_bad_rows_are_asked_once(crew):
-    statuses, asks = through_an_outage(crew, ValueError("the essay is empty"), 4)
+@pytest.mark.parametrize(
+    "error", [ValueError("expected 500 connected"), subprocess.TimeoutExpired("a.py", 1)]
+)
+def test_bad_rows_are_asked_once(crew, error):
+    statuses, asks = through_an_outage(crew, error, 4)
     assert statuses == ["complete", "short"] * 2 and set(asks.values()) == {1}

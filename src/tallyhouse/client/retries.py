@@ -14,7 +14,7 @@ asked again too.
 An input that fell short while its job was slowed by its provider is **set aside**, if the run has had a
 grade. So is one whose errors tell of an outage, since a run's last few rounds cannot slow its job. Once a
 round that started after that has a grade, it is asked one more time. With nothing else left to run, those
-that are set aside serve as probes, once each. Unless the shard spaces those out, the run rests before each.
+that are set aside serve as probes, once each. Unless the shard spaces those out, the run tries only two.
 
 No input is asked more than `ASKS` times in one run, and a short round never hides a grade. Where the run may
 not have seen all of a key's rounds, it **recalls** the key: it submits it once more, asking nothing again.
@@ -32,11 +32,13 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.wire.calls import AskAgain
 
 ASKS = 4
-REST_S = 3.0
+REST_S = 3.0  # before a probe in a job that is not slowed,
+RESTED_PROBES = 2  # of which so many may fail in a row
 
 _OUTAGE = re.compile(  # in a line that is not indented, as a traceback's source is
-    r"^(?! ).*(connect|(?<!task_)time(d )?out|unavailable|unreachable|overloaded|rate.?limit"
-    r"|too many requests|server.?error|bad gateway|\bis down\b|outage|\b(429|50[0234]|529)\b)",
+    r"^(?! ).*(connection|connect(error|timeout)|cannot connect|(api|read|request|gateway) ?time(d )?out"
+    r"|unavailable|overloaded|rate.?limit|too many requests|server.?error|bad gateway|\bis down\b|outage"
+    r"|(code|status|http ?(error)?)\W{1,4}(429|50[0234]|529)\b)",
     re.IGNORECASE | re.MULTILINE,
 )
 
@@ -55,7 +57,7 @@ class Retries:
         self._apart = False  # the rounds that are running are one group's
         self._deadly: set[Item] = set()  # running again, after rounds that were short for lost workers,
         self._deadly_until = -math.inf  # and when the last of those rounds ended
-        self._outages = self._slowdowns = 0
+        self._outages = self._slowdowns = self._probes = 0  # the last since the latest grade
         self._graded_start = -math.inf  # the latest start of a round that has a grade
         self._is_slowed = self._has_given_up = False
 
@@ -129,6 +131,7 @@ class Retries:
         self.running -= 1
         if seal.status != "short":
             item.grade, self._graded_start = seal, max(self._graded_start, seal.started)
+            self._probes = 0
             if seal.status == "complete" or item.was_sealed:
                 self._end(item, seal)
                 return
@@ -190,10 +193,11 @@ class Retries:
             (self._unsent if item.had_fair_ask or item.is_withdrawn else self.aside).append(item)
 
     def _probe(self) -> None:
-        if probe := next((item for item in self.aside if not item.was_probe), None):
+        fit = (item for item in self.aside if self._probes < RESTED_PROBES or self._met_slowdown(item))
+        if probe := next((item for item in fit if not item.was_probe), None):
             if self.is_resting:
                 return
-            probe.was_probe = True
+            probe.was_probe, self._probes = True, self._probes + 1
             self.aside.remove(probe)
             self._unsent.append(probe)
         else:
