@@ -16,7 +16,7 @@ from tallyhouse.model.explaining.explain import explain
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.explaining.seats import no_input, seats_of
 from tallyhouse.model.export import contributions, export, json_value, summary
-from tallyhouse.model.job import JobInfo
+from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
@@ -109,18 +109,20 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
     )
 
 
-@on_job
-async def get_seal_of_key(x: Exchange, job: JobInfo) -> bytes:
+async def get_seal_of_key(x: Exchange) -> bytes:
     """The seal of a key's current input under the job's version and needs. It is not found until it seals."""
+    job = await find(x)
     call = FindKey(job=job.id, key=x.path.key)
     await insist(x, job, x.query.version, call)
     number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
-    return await _seal(
-        x,
-        job,
-        _one(job, number, x.query.wait, x.query.ordered),
-        lambda seal: _json_if_judged(seal, job, call),
-    )
+
+    def render(seal: SealRecord) -> bytes:
+        json = _json_if_judged(seal, job, call)
+        if not has_judges(seal, job.spec.version or UNDECIDED, job.spec.needs):
+            raise NotFound(f"key {call.key!r} has no round under the job's present version and needs")
+        return json
+
+    return await _seal(x, job, _one(job, number, x.query.wait, x.query.ordered), render)
 
 
 async def explain_seal(x: Exchange) -> bytes:
