@@ -12,8 +12,9 @@
 A seal does not say that it had waves. So a job that gained them by one update and lost them by another still reuses such a round.
 
 **A held HTTP request** was first thought to be beyond any fix. But a node does see the delay if the connection has just opened, or part of the request has come.
-After a pause of a second there, the front asks the shard's leader whether anyone has used the job since the request began. If so, any step that could undo that gets a 503, as after a stall.
-A held create is refused if the audit log has seen its name. A slow sender whose job was left alone is obeyed, and so is a plain submit that is not stale.
+After a pause of a second there, the front asks the shard's leader whether anyone has since used the keys or settings that the request would overwrite. If so it gets a 503, as after a stall.
+A held create is refused if the audit log has seen its name since, which goes by wall clocks. A delete is refused after any use.
+The first fix refused after any use of the job, and gave a slow attach a 500. An independent model tester found both.
 
 **What no fix can do.** On a connection that is kept, take two senders. One sends A, gives up without closing, and sends B by another connection. The other sends B, and then A.
 If the network holds the first one's A, the nodes get the same bytes at the same times from both, and must obey the second. Any pool of connections, or load balancer, is that second sender, so refusing it would refuse ordinary use.
@@ -22,4 +23,4 @@ The same goes for a connection whose opening is held too, and for a pause as sho
 **Tests.** `tests/client/test_right_round.py`, `tests/replica/test_latest_short.py` and `tests/web/test_held_requests.py`.
 
 **Cost.** A key's record may list up to 64 unsealed rounds more. In a job with waves, `retry="thin"` reads each graded key's seal.
-A request that paused takes three commits more, and one to a busy job may get a 503 though its sender still wants it. That needs a call in link protocol 8. Not measured.
+A request that paused takes one commit more, and may get a 503 though its sender still wants it. A leader remembers 20 s of calls' keys, up to 100,000. That needs a call in link protocol 8. Not measured.

@@ -43,7 +43,7 @@ JOB_CALLS = {
     calls.FindVersions: {"keys": ["k"]},
     calls.ChangeJob: {"state": "paused"},
     calls.ReadCount: {},
-    calls.ReadQuiet: {},
+    calls.FindUse: {"seconds": 1.0},
     calls.TakeTurn: {"client": b"c", "seconds": 1.0},
     calls.DescribeJob: {},
     calls.DescribeRound: {},

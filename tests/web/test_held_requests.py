@@ -41,16 +41,27 @@ def test_a_change(shared, crew, sent):
     assert (job.info().state, status) == ("running", [503])
 
 
-def test_a_replace(shared, crew):
-    job = crew.job(th.Sum(), paused=True)
-    with held(shared, "POST", ROUNDS, {"key": "k", "input": 1, "replace": True}, job.name):
+@pytest.mark.parametrize("path", [ROUNDS, JOB + "/batch"])
+def test_a_replace(shared, crew, path):
+    job, old = crew.job(th.Sum(), paused=True, version="v"), {"key": "k", "input": 1, "replace": True}
+    with held(shared, "POST", path, old if path == ROUNDS else {"rounds": [old], "version": "v"}, job.name):
         job.submit(2, key="k", replace=True)
     assert job.info().submitted == 1
 
 
-def test_a_cancel(shared, crew):
+@pytest.mark.parametrize("keys", [None, ["k"]])
+def test_a_submit(shared, crew, keys):
+    job = crew.job(th.Sum(), paused=True)
+    with held(shared, "POST", ROUNDS, {"key": "k", "input": 1}, job.name):
+        job.submit(1, key="k")
+        job.cancel(keys=keys)
+    assert job.info().submitted == 1
+
+
+@pytest.mark.parametrize("body", [{}, {"keys": ["k"]}])
+def test_a_cancel(shared, crew, body):
     job = crew.job(th.Sum(), paused=True, deadline=0.1)
-    with held(shared, "POST", JOB + "/cancel", {}, job.name, sent=-1):
+    with held(shared, "POST", JOB + "/cancel", body, job.name, sent=-1):
         later = job.submit(0, key="k")
     job.resume()
     assert not later.result(20).cancelled
@@ -68,18 +79,26 @@ def test_a_delete(shared, client, crew):
     assert later.info().state == "running"
 
 
-def test_a_slow_sender_is_obeyed_where_it_can_undo_nothing(shared, crew):
-    def is_obeyed(*request, meanwhile=lambda: None):
+def test_a_slow_sender_is_obeyed_where_it_can_undo_nothing(shared, client, crew):
+    def is_obeyed(*request):
         """A stall or an election on a crowded machine also gives a 503."""
         for _ in range(5):
-            with held(shared, *request, sent=-1) as status:
-                meanwhile()
+            with held(shared, *request) as status:
+                job.submit(2, key="another")
+                job.update(weight=2)
             if status != [503]:
                 break
         return status == [200]
 
     job = crew.job(th.Sum())
-    assert is_obeyed("PUT", JOB, {"spec": crew.definition({"type": "sum"})}, crew.handler + "-new")
+    spec = {"spec": crew.definition({"type": "sum"})}
+    client.job(crew.handler + "-old", **crew.definition(th.Sum())).delete()
+    assert is_obeyed("PUT", JOB, spec, crew.handler + "-old")
+    assert is_obeyed("PUT", JOB, spec, job.name)
     assert is_obeyed("PATCH", JOB, {"state": "paused"}, job.name)
-    assert is_obeyed("POST", ROUNDS, {"key": "k", "input": 1}, job.name, meanwhile=lambda: job.submit(2))
+    assert is_obeyed("POST", ROUNDS, {"key": "k", "input": 1}, job.name)
     assert is_obeyed("POST", ROUNDS, {"key": "k", "input": 3, "replace": True}, job.name)
+    assert is_obeyed("POST", JOB + "/batch", {"rounds": [{"input": 1}], "version": "v"}, job.name)
+    assert is_obeyed("POST", JOB + "/cancel", {"keys": ["k"]}, job.name)
+    assert is_obeyed("GET", JOB, {}, job.name)
+    assert is_obeyed("DELETE", JOB, {}, crew.handler + "-old")

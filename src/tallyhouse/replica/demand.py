@@ -2,11 +2,11 @@
 
 import bisect
 import math
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from random import Random
 
-from tallyhouse import limits
 from tallyhouse.errors import NotFound
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.job import JobSpec, Need
@@ -19,13 +19,15 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.text import counted
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.calls import Waiting
+from tallyhouse.wire.calls import ChangeJob, CreateJob, FindUse, Submit, SubmitMany, Waiting
 from tallyhouse.wire.mesh import job_of, round_key
 
 MARK_S = 0.1  # inputs that come closer together than this are dated together
 FRESH_S = 0.1  # for which one count answers everyone,
 INPUT_S = 1e-6  # and this much more for each queued input that it went through
 ASKING_S = 5.0  # a driver that waits for workers asks again sooner than this
+USES_S = 20.0  # longer than a request may take to arrive
+MOST_USES = 100_000  # calls and keys
 
 
 class Arrivals:
@@ -57,24 +59,50 @@ class Arrivals:
         return self._marks[after - 1][1] if after else None
 
 
-class Uses:
-    """When each job was last asked to change, by which a front judges a request that was held on its way.
+Use = Submit | SubmitMany | ChangeJob | CreateJob
 
-    Any may have been just before the term began.
-    """
+
+class Uses:
+    """The latest calls that change jobs, by which a front judges a request that was held on its way."""
 
     def __init__(self, clock: float) -> None:
-        self._known_since = clock
-        self._last: OrderedDict[int, float] = OrderedDict()  # by job, the oldest first
+        self._known_since, self._size = clock, 0
+        self._latest: deque[tuple[float, int, tuple[str, ...], tuple[str | None, ...]]] = deque()
 
-    def note(self, job: int, clock: float) -> None:
-        self._last[job] = clock
-        self._last.move_to_end(job)
-        if len(self._last) > limits.JOBS:
-            _, self._known_since = self._last.popitem(last=False)
+    def note(self, call: Use, clock: float) -> None:
+        keys = _keys_of(call)
+        self._latest.append((clock, call.job, ways_of(call), keys))
+        self._size += 1 + len(keys)
+        while self._latest and (self._size > MOST_USES or self._latest[0][0] < clock - USES_S):
+            self._known_since, _, _, keys = self._latest.popleft()
+            self._size -= 1 + len(keys)
 
-    def quiet_s(self, job: int, clock: float) -> float:
-        return clock - self._last.get(job, self._known_since)
+    def find(self, call: FindUse, clock: float) -> bool:
+        since, ways, keys = clock - call.seconds, {"create", *(call.ways or ())}, set(call.keys)
+        recent = takewhile(lambda use: use[0] >= since, reversed(self._latest))
+        return since <= self._known_since or any(
+            call.ways is None or not (ways.isdisjoint(its_ways) and keys.isdisjoint(its_keys))
+            for _, job, its_ways, its_keys in recent
+            if job == call.job
+        )
+
+
+def ways_of(call: Use) -> tuple[str, ...]:
+    """`create`, `submit`, `cancel` for one of every input, or the names of what a change sets."""
+    if isinstance(call, ChangeJob):
+        return *call.settings, *["cancel"] * (call.cancel is True)
+    return ("create",) if isinstance(call, CreateJob) else ("submit",)
+
+
+def _keys_of(call: Use) -> tuple[str | None, ...]:
+    match call:
+        case Submit():
+            return (call.key,)
+        case SubmitMany():
+            return tuple([each.key for each in call.submits])
+        case ChangeJob(cancel=list(keys)):
+            return tuple(keys)
+    return ()
 
 
 class Demand:

@@ -61,6 +61,7 @@ from tallyhouse.wire.calls import (
     DescribeRound,
     FindKey,
     FindShort,
+    FindUse,
     FindVersions,
     JobCall,
     ListJobs,
@@ -73,7 +74,6 @@ from tallyhouse.wire.calls import (
     ReadEvents,
     ReadInputs,
     ReadPage,
-    ReadQuiet,
     ReadSeals,
     ReadWaiting,
     Recall,
@@ -236,7 +236,7 @@ class ShardApp(App):
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
             self._demand.note_call(call.job, self._clock())
         if self._demand and isinstance(call, Submit | SubmitMany | ChangeJob | CreateJob):
-            self._demand.uses.note(call.job, self._clock())
+            self._demand.uses.note(call, self._clock())
         match call:
             case ReadSeals():
                 return await self._reads.seals(call)
@@ -271,9 +271,9 @@ class ShardApp(App):
                 return None
             case ReadCount():
                 return await self._intake.count(call.job)
-            case ReadQuiet():
+            case FindUse():
                 await self._barrier()
-                return self._leaders_demand().uses.quiet_s(call.job, self._clock())
+                return self._leaders_demand().uses.find(call, self._clock())
             case TakeTurn():
                 await self._intake.job(call.job)
                 await self._turns.take(call)

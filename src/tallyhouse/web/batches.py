@@ -33,6 +33,7 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     submits = list(map(partial(as_submit, job), x.body.rounds, new_requests(len(x.body.rounds))))
     size = sum(len(submit.input) + meta_bytes(submit.meta) for submit in submits)
     limits.check_size("the total of the batch's encoded inputs", size, BATCH_BYTES)
+    await x.check_held(job, ["cancel"], (submit.key for submit in submits))
     by_version = defaultdict[str | None, list[Submit]](list)
     for submit, new in zip(submits, x.body.rounds, strict=True):
         by_version[new.version or x.body.version].append(submit)

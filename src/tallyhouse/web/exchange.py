@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
+from time import monotonic, time
 from typing import Any, TypeVar
 
 from aiohttp import web
@@ -17,9 +18,9 @@ from tallyhouse.web import large
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
-from tallyhouse.wire.api import ApiCall, Forward, Forwarded
+from tallyhouse.wire.api import ApiCall, Forward, Forwarded, ReadAudit
 from tallyhouse.wire.caller import Ask, Caller
-from tallyhouse.wire.calls import FindVersions, ReadSeals, Submit, SubmitMany
+from tallyhouse.wire.calls import FindUse, FindVersions, ReadSeals, Submit, SubmitMany
 from tallyhouse.wire.transport.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
@@ -35,6 +36,7 @@ T = TypeVar("T")
 
 _STUCK = "the answer took too long"
 _MIGHT_UNDO = "so it might undo a later one; send it again if you still want it"
+_OVERTAKEN = f"the job was used while this request was held up on its way, {_MIGHT_UNDO}"
 
 
 def _only_adds(call: Forwarded) -> bool:
@@ -55,7 +57,7 @@ class Exchange:
         self.response = web.StreamResponse(headers=HEADERS)
         self.between_writes = True  # no write was left half done
         self.is_stream = False
-        self._is_overtaken = False
+        self.held_since: float | None = None  # when it began, if it paused on its way
         self._held_bytes = 0
         self._large: large.Rendered | None = None  # what `large.MARK` stands for in the next write
         self._large_cleanup = contextlib.AsyncExitStack()
@@ -95,14 +97,23 @@ class Exchange:
         self.site.load.resize(self.claims, self._held_bytes, 0)
         self._held_bytes = 0
 
-    def note_overtaken(self, began: float) -> None:
-        """Its job was used while it was held on its way."""
-        self._arrival, self._is_overtaken = min(self._arrival, began), True
+    async def check_held(self, job: JobInfo, ways: list[str] | None, keys: Iterable[str | None] = ()) -> None:
+        """A request that paused on its way must not undo what was done meanwhile: see FindUse."""
+        if self.held_since is not None:
+            seconds, named = monotonic() - self.held_since, list(filter(None, keys))
+            call = FindUse(job=job.id, seconds=seconds, keys=named, ways=ways)
+            if decoder(bool).decode(await self.ask(Forward(shard=job.shard, call=call))):
+                raise Unavailable(_OVERTAKEN)
+
+    async def check_held_create(self) -> None:
+        """Only the audit log knows of a job that has come and gone, and it goes by wall clocks."""
+        if self.held_since is not None:
+            events = await self.ask(ReadAudit(job=self.path.job, limit=1))
+            if any(time() - event.time < monotonic() - self.held_since for event in events):
+                raise Unavailable(_OVERTAKEN)
 
     def check_prompt(self) -> None:
         """Before each step that could undo a later request."""
-        if self._is_overtaken:
-            raise Unavailable(f"the job was used while this request was held up on its way, {_MIGHT_UNDO}")
         if self.site.stalls.has_held_up(self._arrival):
             raise Unavailable(f"this node stood still while the request waited, {_MIGHT_UNDO}")
 

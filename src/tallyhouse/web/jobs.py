@@ -1,9 +1,7 @@
 """Operations on jobs. Each docstring here and in `seals` is its operation's description."""
 
-import math
 from collections.abc import Awaitable, Callable
 from functools import wraps
-from time import monotonic
 from typing import Any
 
 from msgspec import to_builtins
@@ -13,9 +11,8 @@ from msgspec.structs import replace
 from tallyhouse.errors import NotFound
 from tallyhouse.model.job import JobInfo
 from tallyhouse.web.exchange import Exchange
-from tallyhouse.wire.api import UNSEEN, AllJobs, DeleteJob, Forward, OpenJob, ReadAudit
-from tallyhouse.wire.calls import ReadQuiet
-from tallyhouse.wire.transport.link import decoder
+from tallyhouse.wire.api import UNSEEN, AllJobs, DeleteJob, OpenJob
+from tallyhouse.wire.calls import ChangeJob
 
 INFO_BYTES = 600  # roughly, of one job
 
@@ -50,20 +47,6 @@ def on_job(operation: Callable[[Exchange, JobInfo], Awaitable[Any]]) -> Operatio
     return run
 
 
-async def judge_held(x: Exchange, began: float) -> None:
-    """For a request that paused on its way. It could undo nothing if its job has not been used since.
-
-    If there is no such job, one of that name may have come and gone.
-    """
-    try:
-        job = await find(x)
-        quiet_s = decoder(float).decode(await x.ask(Forward(shard=job.shard, call=ReadQuiet(job=job.id))))
-    except NotFound:
-        quiet_s = 0.0 if await x.ask(ReadAudit(job=x.path.job, limit=1)) else math.inf
-    if quiet_s < monotonic() - began:
-        x.note_overtaken(began)
-
-
 async def list_jobs(x: Exchange) -> bytes:
     """Every job that has not been deleted, by name."""
     jobs = await x.ask(AllJobs())
@@ -76,6 +59,8 @@ async def create_job(x: Exchange) -> JobInfo:
     call = OpenJob(name=x.path.job, spec=new.spec, input=new.input, start_in=new.start_in, paused=new.paused)
     job: JobInfo | int = UNSEEN
     while isinstance(job, int):
+        if job != UNSEEN:  # which only attaches
+            await x.check_held_create()
         x.check_prompt()
         job = await x.ask(replace(call, seen=job))
     x.site.remember((x.viewer, x.path.job), job)
@@ -90,13 +75,10 @@ async def get_job(x: Exchange) -> JobInfo:
 @on_job
 async def change_job(x: Exchange, job: JobInfo) -> Any:
     """Change settings or the standing input, or pause, resume or close the job."""
-    return await x.caller(job).change(
-        x.shard_of(job),
-        input=x.body.input,
-        spec=to_builtins(x.body.spec) or {},
-        state=x.body.state,
-        start_in=x.body.start_in,
-    )
+    new, spec = x.body, to_builtins(x.body.spec) or {}
+    fields: dict[str, Any] = {"input": new.input, "spec": spec, "state": new.state, "start_in": new.start_in}
+    await x.check_held(job, ChangeJob(job=job.id, **fields).settings)
+    return await x.caller(job).change(x.shard_of(job), **fields)
 
 
 @on_job
@@ -105,6 +87,7 @@ async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
 
     With `running`, open rounds also close, with the results that they hold, and their tasks are cancelled.
     """
+    await x.check_held(job, ["submit"] * (x.body.keys is None), x.body.keys or ())
     x.check_prompt()  # another request's call may carry its keys
     return await x.caller(job).cancel(x.body.keys, x.shard_of(job), x.body.running)
 
@@ -112,6 +95,7 @@ async def cancel_inputs(x: Exchange, job: JobInfo) -> Any:
 async def delete_job(x: Exchange) -> JobInfo:
     """Drop the job and its history, and free its name. The reply is the job as it was."""
     job = await find(x)
+    await x.check_held(job, None)
     x.check_prompt()
     await x.ask(DeleteJob(name=job.name, job=job.id, shard=job.shard))
     return job

@@ -54,6 +54,7 @@ T = TypeVar("T")
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
     call = as_submit(job, x.body, new_request())
+    await x.check_held(job, ["cancel"], [call.key])
     await insist(x, job, x.body.version, call)
     number = await x.caller(job).submit(call, x.shard_of(job))
 

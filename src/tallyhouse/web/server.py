@@ -14,7 +14,6 @@ from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
 from tallyhouse.web.exchange import UNREAD_S, Exchange
-from tallyhouse.web.jobs import judge_held
 from tallyhouse.web.openapi import describe
 from tallyhouse.web.replies import EVENTS, JSON, Refused, problem, refusal
 from tallyhouse.web.routes import API, Route, choose, fixed
@@ -95,8 +94,7 @@ class Web:
                     self._authorized.add(x)
                 if route.body:
                     await x.read(route.body)
-                if route.role == "submitter" and connection.was_held:
-                    await judge_held(x, connection.began)
+                x.held_since = connection.began if connection.was_held else None
                 answer = await route.operation(x)
                 if answer is not None:
                     await x.reply(answer if isinstance(answer, bytes) else encode(answer), route.media)

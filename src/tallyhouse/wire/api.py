@@ -23,6 +23,7 @@ from tallyhouse.wire.calls import (
     DescribeRound,
     FindKey,
     FindShort,
+    FindUse,
     FindVersions,
     ReadClock,
     ReadCount,
@@ -30,7 +31,6 @@ from tallyhouse.wire.calls import (
     ReadDetails,
     ReadInputs,
     ReadPage,
-    ReadQuiet,
     ReadSeals,
     ReplicaStatus,
     Submit,
@@ -55,7 +55,7 @@ Forwarded = (
     | FindVersions
     | ChangeJob
     | ReadCount
-    | ReadQuiet
+    | FindUse
     | TakeTurn
     | DescribeJob
     | DescribeRound

@@ -206,6 +206,13 @@ class ChangeJob(JobCall, kw_only=True):
     author: Author | None = None
 
     @property
+    def settings(self) -> list[str]:
+        """The names of the things that it sets."""
+        start = self.start_in if self.start_at is None else self.start_at
+        others = {"input": self.input, "state": self.state, "start": start}
+        return [*self.spec, *(name for name, value in others.items() if value is not None)]
+
+    @property
     def actions(self) -> list[str]:
         """For the audit log. It names settings, but holds none of a user's data."""
         changed = [*sorted(self.spec), *["input"] * (self.input is not None)]
@@ -232,8 +239,12 @@ class ReadCount(JobCall, kw_only=True):
     """int: how many changes the job has had, for `seen`. It may be out of date, which is safe."""
 
 
-class ReadQuiet(JobCall, kw_only=True):
-    """float: for how many seconds nobody has asked to create or change the job, or submitted to it."""
+class FindUse(JobCall, kw_only=True):
+    """bool: whether, in the last so many seconds, the job may have been created, or used in these ways."""
+
+    seconds: float
+    keys: list[str] = []  # submitted or cancelled
+    ways: list[str] | None = None  # see replica/demand.py's `ways_of`. None stands for any.
 
 
 class TakeTurn(JobCall, kw_only=True):
@@ -417,7 +428,7 @@ ShardCall = (
     | ConfirmUnlisted
     | ConfirmJob
     | ReadCount
-    | ReadQuiet
+    | FindUse
     | TakeTurn
     | DescribeJob
     | DescribeRound

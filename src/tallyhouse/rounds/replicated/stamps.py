@@ -77,7 +77,4 @@ class Stamps(Struct, array_like=True):
 
 def labels_of(call: ChangeJob) -> list[bytes]:
     """Of the things that it sets."""
-    start = call.start_in if call.start_at is None else call.start_at
-    others = {"input": call.input, "state": call.state, "start": start}
-    names = [*call.spec, *(name for name, value in others.items() if value is not None)]
-    return [b"f" + name.encode() for name in names]
+    return [b"f" + name.encode() for name in call.settings]
