@@ -15,6 +15,7 @@ A seal does not say that it had waves. So a job that gained them by one update a
 After a pause of a second there, the front asks the shard's leader whether anyone has since used the keys or settings that the request would overwrite. If so it gets a 503, as after a stall.
 A held create is refused if the audit log has seen its name since, which goes by wall clocks. A delete is refused after any use.
 The first fix refused after any use of the job, and gave a slow attach a 500. An independent model tester found both.
+Over TLS on a kept connection, a pause inside the first record is missed, since the event loop shows nothing until it can decrypt it. No fix for that was tried.
 
 **What no fix can do.** On a connection that is kept, take two senders. One sends A, gives up without closing, and sends B by another connection. The other sends B, and then A.
 If the network holds the first one's A, the nodes get the same bytes at the same times from both, and must obey the second. Any pool of connections, or load balancer, is that second sender, so refusing it would refuse ordinary use.

@@ -24,7 +24,8 @@ After those fixes the weaker team still got only 32% to 41% on real processes. A
 | While gateways lagged, lines saw no rivals, and each filled the queue there. | A line that had rivals of another team then takes only free slots. |
 
 Capping by the pool alone made it worse, at 35% and 28%, since results on their way made the pool read 37.
-On the bench, teams now differ by under a twentieth, and three teams get a third each.
+On the bench, teams now differ by under a tenth, and three teams get a third each. In three runs each on a crowded host, the quick team got 44% to 46%, and the team with one job 49% to 52%.
+The first counts only the time in its handler, though a task holds its slot for a little longer.
 
 **What is left.** A round that needs most of the pool cannot be halved: with 10 seats on 12 slots, its team held 7.5 and the other 4.5, as before. Cells were not tried.
 
@@ -33,5 +34,5 @@ Its next round needs slots that lower tasks free one by one, over about 2 s. Eit
 
 **Test.** `tests/seats/test_team_shares.py`.
 
-**Cost.** Two fields in link protocol 7. On the bench about 1% of the slots stand idle. On three crowded cores, two teams with 31 jobs ran about a tenth fewer tasks than one earlier run on a quiet host; the two were not compared under equal load.
+**Cost.** Two fields in link protocol 7. On the bench about 1% of the slots stand idle. In two runs each on three crowded cores, two teams with 31 jobs ran 782 and 793 tasks, where 0.6.0 ran 783 and 818. With tasks of 0.2 s they kept 23 and 24 of 32 slots busy, where it kept 16.
 The CPU of counting was not measured, and is spent only while teams contend or past 32 claims.

@@ -37,7 +37,7 @@
 | A closed connection's 3 s, and a lost gateway's three graces | seats.md now says that each lost gateway starts a wait of its own. |
 | When a round closes early | concepts.md is right, and has the contract's rule as the default. |
 | A cancel after a restore | operations.md now names `running=True`. |
-| Old relays | Both were true, since no release had relay protocol 1. |
+| Old relays | Both are true of numbered releases. Only builds between 0.1.0 and 0.2.0 had relay protocol 1. |
 | A value over 1 MiB | aggregates.md now says that the project's workers never send one. Such a round can still be `complete`, as workers.md always said. |
 | `Retry` on the same worker, and its attempts | workers.md now mentions the move, and providers.md how the two counts differ. |
 | Checking a large file | cli.md now says what is checked. |
