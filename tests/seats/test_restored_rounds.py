@@ -5,9 +5,10 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tallyhouse import Lead, Vote, values
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.rounds.replicated.rewind import mark_old_states, put_back, rewound
 from tallyhouse.rounds.replicated.state import Job, Queued, Round, Saved
-from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.wire.calls import LAST_ROUND, ChangeJob, Submit
 from tallyhouse.wire.mesh import round_key
 from tests.seats.bench import TICK_S, Bench
 
@@ -99,6 +100,21 @@ def test_an_old_backups_state_goes_to_the_version_that_graded_before_it(version,
     [worker] = bench.hire("a", version=version, notes=True)
     bench.run(1)
     assert [task.saved for task in worker.tasks] == [given.get(version)]
+
+
+def test_a_runs_timeout_still_stops_its_own_inputs():
+    old = Bench(fanout=1, deadline=60)
+    old.hire("a", slots=1)
+    for key, owner in ("open", b"run"), ("queued", b"run"), ("another's", b"other"):
+        call = Submit(job=1, input=values.encode(0), request=key.encode(), key=key, owner=owner)
+        old.shards[1].leader.command(CheckedSubmit(call, 0), id)
+    change(old, cancel=True, until=LAST_ROUND, owner=b"run", stop_in=20)
+    bench = restored(old)
+    [(_, owner)] = bench.shards[1].machine.jobs[1].timeouts
+    change(bench, cancel=True, until=LAST_ROUND, owner=owner, running=True)
+    bench.hire("a", work_s=0)
+    bench.run(1)
+    assert [seal.key for seal in bench.seals if seal.fresh] == ["another's"]
 
 
 def test_rounds_that_a_confirmed_cancel_has_yet_to_seal_do_not_run_again():

@@ -74,7 +74,7 @@ def _rewound(asked: Queued) -> Queued:
     saved = asked.saved and {
         seat: Saved(each.state, made_by=each.made_by) for seat, each in asked.saved.items()
     }
-    return replace(asked, input=b"", owners=(), saved=saved)
+    return replace(asked, input=b"", saved=saved)
 
 
 def put_back(job: Job, inputs: dict[int, bytes], blocks: Collection[range] = ()) -> None:
