@@ -25,6 +25,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
+| [Checks put back](checks-put-back.md) | The excuses that the simulator and the drill had gained are gone, and a workload of judges finds false seals. | Yes |
 | [Settled rounds](settled-rounds.md) | A round that no late work can join has its seal logged early. Readers keep their own cursors. | Yes |
 | [Waves, and a round seat by seat](waves.md) | A round's own fan-out grows by an entry, so no other rule knows of waves. | Yes |
 | [The quorum rule](quorum-rule.md) | A share of the living, above a fixed floor. The quorum rises again when a suspect returns. | The formula does. [Facts about seats](facts-about-seats.md) changed which seats are in the base |
