@@ -1,0 +1,248 @@
+"""What every load shares: logged calls, a follower for each job, and the audit through each node."""
+
+import asyncio
+import json
+import logging
+import ssl
+import time
+import tomllib
+from pathlib import Path
+from time import monotonic as now
+
+import msgspec
+import payloads
+from events import log, uid
+
+import tallyhouse as th
+
+ERRORS = (th.TallyhouseError, TimeoutError)
+SEAT_STATES = ["fresh", "owed", "silent", "failed", "unoffered"]
+FIELDS = [*SEAT_STATES, "key", "status", "closed_by", "fanout", "floor", "quorum", "late", "waiting"]
+FIELDS += ["unknown", "started", "elapsed", "deadline", "skipped", "version", "cancelled"]
+
+
+class Handle:
+    """A job, with an id `j` that no later job of its name shares."""
+
+    def __init__(self, j, job, conduct):
+        self.j, self.job, self.conduct = j, job, conduct
+
+    def order(self, i, **more):
+        return payloads.order(self.j, i, **self.conduct | more)
+
+    def through(self, job):
+        return Handle(self.j, job, self.conduct)
+
+    async def call(self, op, work, **fields):
+        """Gives the call's result, or its error."""
+        t0 = now()
+        try:
+            got = await work
+        except ERRORS as error:
+            log(
+                "call",
+                op=op,
+                j=self.j,
+                t0=t0,
+                r=None,
+                err=type(error).__name__,
+                msg=str(error)[:250],
+                **fields,
+            )
+            return error
+        log("call", op=op, j=self.j, t0=t0, r=getattr(got, "round", None), err=None, **fields)
+        return got
+
+    async def do(self, op):
+        return await self.call(op, getattr(self.job, op)())
+
+    async def update(self, **new):
+        return await self.call("update", self.job.update(**new), new=new)
+
+    async def cancel(self, keys=None, running=False):
+        return await self.call("cancel", self.job.cancel(keys, running=running), keys=keys, running=running)
+
+    async def submit(self, i, key=None, conduct=None, **options):
+        """Gives the round's number, or None."""
+        work = self.job.submit(self.order(i, **conduct or {}), key=key, meta={"m": str(i)}, **options)
+        return getattr(await self.call("submit", work, i=i, key=key, **options), "round", None)
+
+    async def enqueue(self, keys, **conduct):
+        work = self.job.enqueue((key, self.order(key, **conduct)) for key in keys)
+        return await self.call("enqueue", work, keys=keys)
+
+    async def map(self, keys, **options):
+        taken, got = [], []
+
+        def source():
+            for key in keys:
+                taken.append(key)
+                yield key, self.order(key)
+
+        async def read():
+            async for seal in self.job.map(source(), **options):
+                got.append([seal.key, seal.round])
+                self.saw(seal, "map")
+
+        await self.call("map", read(), taken=taken, got=got, **options)
+
+    def saw(self, seal, by):
+        log("got", j=self.j, r=seal.round, digest=seal.digest[:16], by=by)
+
+    async def answer(self, r):
+        seal = await self.call("answer", self.job.seal(r, timeout=None, ordered=False), round=r)
+        if not isinstance(seal, Exception):
+            self.saw(seal, "settled")
+
+    async def follow(self):
+        async for seal in self.job.seals():
+            self.saw(seal, "follow")
+
+    async def describe(self, seal, rows):
+        more, spec = {}, self.job.spec
+        if not seal.cancelled and (seal.round < 60 or seal.round % 25 == 0):
+            if spec.keep_inputs:
+                given = await seal.input()
+                more["asked"] = (given["pad"] or b"") == payloads.pad(given["i"], given["n"]) and given["i"]
+            if spec.keep_values:
+                more["seats"] = [seat | {"value": None} for seat in await seal.seats()]
+        more |= {field: getattr(seal.record, field) for field in FIELDS}
+        more["value"] = payloads.brief(self.conduct.get("kind", "sum"), seal.unchecked_value)
+        end = seal.sealed_at - time.time() + now()
+        log("seal", j=self.j, r=seal.round, digest=seal.digest[:16], rows=rows, end=end, **more)
+
+    async def audit(self, by="any"):
+        """Reads the whole history. Through one node alone, it logs only a hash."""
+        seals = [seal async for seal in self.job.seals(follow=False)]
+        lists = await self.job.contributors([seal.round for seal in seals])
+        if by == "any":
+            for seal, rows in zip(seals, lists, strict=True):
+                await self.describe(seal, rows)
+        read = [(seal.digest, payloads.mark(seal.record.result or b"")) for seal in seals]
+        whole, info = payloads.mark(repr((read, lists)).encode()), msgspec.to_builtins(await self.job.info())
+        log("audit", j=self.j, by=by, read=len(seals), whole=whole, info=info)
+
+
+class Driver:
+    def __init__(self, client, home, until):
+        self.client, self.home, self.until = client, Path(home), until
+        self.profile = str(self.home / "driver.toml")
+        self.settings = tomllib.loads(Path(self.profile).read_text())
+        self.nodes, self.handles, self.tasks, self.pinned = list(self.settings["nodes"]), [], [], {}
+        self.tls = None
+        if self.settings.get("tls"):
+            self.tls = ssl.create_default_context(cadata=self.settings["ca"])
+            self.tls.check_hostname = False
+
+    @property
+    def on(self):
+        return now() < self.until
+
+    def count(self, spare=0):
+        """1, 2, 3 and on, until `spare` seconds before the load's end."""
+        n = 0
+        while now() < self.until - spare:
+            yield (n := n + 1)
+
+    def go(self, work):
+        async def guarded():
+            try:
+                await work
+            except Exception as error:
+                logging.exception("driver")
+                log("trouble", what="a driver raised", text=repr(error))
+
+        self.tasks.append(asyncio.create_task(guarded(), name=work.__qualname__))
+
+    async def job(self, name, conduct=None, standing=False, audited=True, **spec):
+        """Creates a job. `conduct` goes into each of its inputs."""
+        handle = Handle(f"{name}#{uid() % 65536:x}", None, conduct or {})
+        kind, size = handle.conduct.get("kind", "sum"), handle.conduct.get("size", 0)
+        spec = {
+            "handler": "steady",
+            "aggregate": payloads.aggregate(kind, size),
+            "deadline": 8,
+            "quorum": 1,
+        } | spec
+        spec |= {"input": handle.order(0)} if standing else {}
+        job = handle.job = await patiently(lambda: self.client.job(name, **spec))
+        log("job", j=handle.j, name=name, id=job.id, conduct=handle.conduct, standing=standing, spec=job.spec)
+        if audited:
+            self.handles.append(handle)
+            self.go(handle.call("follow", handle.follow()))
+        return handle
+
+    async def pins(self, handle):
+        """The job through each node alone."""
+        name = handle.job.name
+        return [handle.through(await patiently(lambda c=c: c.job(name))) for c in self.pinned.values()]
+
+    async def dial(self, node, method, path, data=b"", headers=""):
+        host, port = self.settings["nodes"][node].split(":")
+        reader, writer = await asyncio.open_connection(host, int(port) + 1, ssl=self.tls)
+        headers += f"Host: x\r\nAuthorization: Bearer {self.settings['token']}\r\nContent-Length: {len(data)}"
+        writer.write(f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode() + data)
+        return reader, writer
+
+    async def http(self, node, method, path, body=None, timeout=2):
+        """Gives the status, which is 503 if there was no reply, and the body."""
+        data, writer = b"" if body is None else json.dumps(body).encode(), None
+        try:
+            async with asyncio.timeout(timeout):
+                reader, writer = await self.dial(node, method, path, data)
+                head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
+                size = int(head.split("content-length:")[1].split()[0]) if "content-length:" in head else 0
+                return int(head.split()[1]), json.loads(await reader.readexactly(size) or "null")
+        except (OSError, asyncio.IncompleteReadError):
+            return 503, None
+        finally:
+            if writer:
+                writer.transport.abort()
+
+    async def note_stalls(self):
+        while self.on:
+            t0 = now()
+            await asyncio.sleep(0.02)
+            if now() - t0 > 0.25:
+                log("stall", t0=t0)
+
+    async def finish(self):
+        await asyncio.sleep(max(0, self.until - now()) + 3)
+        for handle in list(self.handles):
+            await handle.do("close")
+        _, pending = await asyncio.wait(self.tasks, timeout=90)
+        if pending:
+            infos = [await handle.job.info() for handle in self.handles]
+            stuck = [repr(info) for info in infos if info.sealed < info.submitted]
+            log("trouble", what="hang", text=f"{[task.get_name() for task in pending][:5]} {stuck}")
+        await asyncio.sleep(3)  # for the last outcomes and spends
+        for handle in self.handles:
+            await handle.audit()
+        for node in self.nodes:
+            async with th.aio.connect(self.profile, node=node) as client:
+                for handle in self.handles:
+                    await handle.through(await client.job(handle.job.name)).audit(node)
+
+
+async def patiently(call):
+    while True:
+        try:
+            return await call()
+        except (TimeoutError, th.Overloaded):
+            await asyncio.sleep(0.2)
+
+
+def expect(what, got, wanted, **context):
+    """For what only the caller knows the right answer to. The checker compares them."""
+    log("expect", what=what, got=got, wanted=wanted, **context)
+
+
+async def drive(load, home, until):
+    driver = Driver(await th.aio.connect(f"{home}/driver.toml"), home, until)
+    for node in driver.nodes:
+        driver.pinned[node] = await patiently(
+            lambda n=node: th.aio.connect(driver.profile, node=n, timeout=3)
+        )
+    driver.go(driver.note_stalls())
+    await load(driver)
+    await driver.finish()

@@ -1,0 +1,79 @@
+"""Errors to plant in a record, to show that the checker catches them."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+
+class Plant(NamedTuple):
+    breach: str  # the start of the one that it must add
+    kind: str  # of the event that it changes
+    job: str  # the start of that event's job's name
+    fits: Callable
+    change: Callable  # gives the fields to change, or None to drop the event
+
+    def into(self, events):
+        """A copy of the record with this error, or None if it has no event that fits."""
+        some = list(events[self.kind])
+        places = [n for n, e in enumerate(some) if (e.get("j") or "").startswith(self.job) and self.fits(e)]
+        if not places:
+            return None
+        at = places[len(places) // 2]
+        fields = self.change(some[at])
+        some[at : at + 1] = [] if fields is None else [some[at] | fields]
+        return events | {self.kind: some}
+
+
+def where(**fields):
+    return lambda e: all(e.get(name) == value for name, value in fields.items())
+
+
+def to(**fields):
+    return lambda _: fields
+
+
+def plus(field, amount):
+    return lambda e: {field: e[field] + amount}
+
+
+def drop(_):
+    return None
+
+
+COUNTED, COMPLETE, FOLLOWED = where(state="counted"), where(status="complete"), where(by="follow")
+PLANTS = [
+    Plant("R1", "outcome", "small", COUNTED, plus("to", 1)),
+    Plant("R2 refused", "outcome", "small", COUNTED, to(state="refused", why="too_old")),
+    Plant("R2 R4", "outcome", "vote", where(why="abstained"), to(why="not_offered")),
+    Plant("R5", "seal", "full", COMPLETE, lambda e: {"rows": e["rows"] + e["rows"][-1:]}),
+    Plant("R6 C34", "run", "full", where(), to(i="planted")),
+    Plant("R7 nodes", "audit", "", where(by="b"), to(whole="planted")),
+    Plant("R7 R12", "got", "small", where(by="map"), to(digest="planted")),
+    Plant("R8", "seal", "small", COMPLETE, plus("value", 1)),
+    Plant("R8", "seal", "vectors", COMPLETE, to(value="planted")),
+    Plant("R9 C31", "read", "", where(key="knob"), to(i=2)),
+    Plant("R15", "seal", "full", COMPLETE, to(closed_by="cancelled")),
+    Plant("T1", "got", "full2", where(by="follow", r=2), plus("t", 3)),
+    Plant("T3 the schedule", "seal", "full", COMPLETE, plus("started", 0.1)),
+    Plant("S1", "seal", "full", COMPLETE, plus("floor", -1)),
+    Plant("S2", "seal", "full", COMPLETE, to(status="partial")),
+    Plant("S4", "seal", "full#", where(r=2), to(silent=1)),
+    Plant("S8", "seal", "decided", where(closed_by="decided"), to(owed=7)),
+    Plant("S23", "run", "mixed", where(version="v1"), to(version="v2")),
+    Plant("L3", "seal", "carry", COMPLETE, to(late=9)),
+    Plant("N1 N2", "live", "", where(count=24), to(count=99)),
+    Plant("C5", "got", "full", FOLLOWED, drop),
+    Plant("C5 H9 H12", "got", "batch", where(by="answers"), drop),
+    Plant("C6", "call", "spool", where(op="key", err=None), plus("r", 1)),
+    Plant("C8 a submit", "call", "batch", where(op="submit", err=None), plus("r", 1)),
+    Plant("C17 C27", "call", "vote", where(op="map", err=None), lambda e: {"got": e["got"][1:]}),
+    Plant("C23", "seal", "small", COMPLETE, to(cancelled=True)),
+    Plant("D12", "expect", "", where(got="same"), to(got="other")),
+    Plant("D14", "call", "", where(op="read_deleted"), to(err=None)),
+    Plant("P4", "job", "small", where(), lambda e: {"spec": e["spec"] | {"rate": 20}}),
+    Plant("P9", "step", "hangs", where(), drop),
+    Plant("P10", "held", "", where(), plus("t", 100)),
+    Plant("W1 no", "outcome", "small", COUNTED, drop),
+    Plant("W24", "run", "saves", where(), to(saved=[1, 1])),
+    Plant("X3", "expect", "", where(got="Unauthorized"), to(got="done")),
+    Plant("O5 O7", "seal", "filed", where(r=1), to(digest="planted")),
+]
