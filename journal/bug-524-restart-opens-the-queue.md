@@ -19,6 +19,7 @@
 - The leader remembered that a job had had workers, so a pause or an election lifted the bound. That is now read from the log.
 
 Another broke the second fix: a panel's free judge began every round, which the paid one then finished. A bound of 32 such rounds still passed a small budget many times over. It is gone: rounds that have begun now go first, and pass the budget by one task for each slot.
+A third found that the bound had also kept such a queue from opening. The rule for restarts now does that, for a job with a budget and part of its workers.
 
 Reading that fix showed one more case. It let in every seat of a round that had its floor. So workers that thawed or were added doubled the spend (180 on a budget of 80), and started 58 tasks in a second at `rate=12`. The rule now covers every seat that had no worker.
 

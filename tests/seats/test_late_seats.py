@@ -4,6 +4,7 @@ import bisect
 
 import pytest
 
+from tallyhouse.rounds.leading.starting.restarts import RESTART_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
 
@@ -90,6 +91,17 @@ def test_a_late_paid_judge_passes_the_budget_by_no_more_than_its_slots(free_slot
     run_paying(bench, 4)
     assert 5 <= len(paid.tasks) <= 5 + 2
     assert [seal.status for seal in bench.seals] == ["complete"] * len(paid.tasks)
+
+
+def test_a_paid_judge_that_starts_a_little_late_finds_few_rounds_begun():
+    bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=5, budget={"usd": 1000})
+    [free] = bench.hire("a", work_s=0, tags=["rules"])
+    bench.submit(100)
+    bench.run(1)
+    assert len(free.tasks) == RESTART_ROUNDS
+    bench.hire("b", work_s=0.2, slots=4, tags=["llm"])
+    bench.run(7)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 100
 
 
 def leave_half_of_the_seats_vacant(bench, how):

@@ -34,8 +34,11 @@ class Restarts:
         return RESTART_ROUNDS if clock < self._ends.get((job.id, tag), -math.inf) else math.inf
 
     def _had_workers(self, job: Job) -> bool:
-        """By the log alone, so that neither a pause nor a new leader forgets it."""
+        """By the log alone, so that neither a pause nor a new leader forgets it.
+
+        With a budget one is enough, as the job would otherwise spend it on part of every round.
+        """
         earliest = self._jobs.open.get(round_key(job.id, job.sealed + 1))
-        if earliest and earliest.eligible >= job.spec.floor_count:
+        if earliest and earliest.eligible >= (1 if job.spec.budget else job.spec.floor_count):
             return True
         return any(status != "short" for status, _ in job.recent)
