@@ -40,8 +40,16 @@ A module's object that the handler reaches only by a computed name is left behin
 **What a tester broke.** An independent model tester found that about 64 linked objects were refused, which 0.5.0 ran rightly. The comparison ran out of stack, and took that for a difference. It now has room for every described object.
 A `typing.NamedTuple` of the script's was refused too, since its copy was given `__slots__` twice. Both are mended.
 
-It also found four silent differences that 0.5.0 has too, and that are still open: a module's classes from a factory appear twice in `__subclasses__()`, a plugin that a task imports by a computed name registers twice, and a patch to Python's library
-is missed if it is a `partial` or uses `autospec`. See `tests/known/test_525_silent_differences.py`.
+It also found silent differences that 0.5.0 has too. Each is now a program in the same test.
 
-It saw these differ too, once each and with no control: subclasses of `Decimal` and `date` with their own state, a masked array and its base, the order of a set of integers, `logging.setLoggerClass`,
-and an environment variable that an import set and the script deleted. A `TypedDict` that inherits from another of the script's is refused, as in 0.5.0.
+| What differed | Now |
+| --- | --- |
+| A factory's classes were twice in `__subclasses__()` | If the handler asks for subclasses, those that the worker lacks get another base |
+| A plugin that a task imported by a computed name registered twice | What such an import does to other modules' plain data is undone, since that was copied |
+| A patch to Python's library was missed if it was a `partial`, or used `autospec` | The first is copied. The second is refused if the handler names it. |
+| Subclasses of `Decimal`, `date` and `Logger` lost their state | Any heir of a class of Python's gets the attributes that its pickle leaves out |
+| A masked array came apart from its base | It is a view like any other |
+| The environment kept a variable that an import set and the script deleted | It is deleted after the imports |
+
+A late import of the program's own module now lists the described objects twice. That is not measured.
+The order of a set of integers can still differ, since it depends on what was once in the set. A `TypedDict` that inherits from another of the script's is refused, as in 0.5.0.

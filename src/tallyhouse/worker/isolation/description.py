@@ -78,6 +78,7 @@ class Node:
     items: list[tuple[Any, Any]] | None = None
     inside: list[tuple[Ref, tuple[int, ...]]] = field(default_factory=list)  # by `anatomy.contents`
     subclasses: list[int] = field(default_factory=list)
+    subclass_names: list[str] = field(default_factory=list)  # of those that are not described too
 
 
 class Description(NamedTuple):
@@ -123,6 +124,7 @@ class Describer:
                 self._nodes[number] = Node(*facts, is_sealed=True, digest=sealed.UNKNOWN)
         for node, each in zip(self._nodes, self._objects, strict=True):
             if node.recipe and issubclass(type(each), type):
+                node.subclass_names = [one.__name__ for one in type.__subclasses__(each)]
                 below = map(id, type.__subclasses__(each))
                 node.subclasses = [self._refs[one].number for one in below if one in self._refs]
         modules = {name: self._refs[id(each)] for name, each in self._own.items() if id(each) in self._refs}

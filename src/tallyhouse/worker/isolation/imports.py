@@ -9,7 +9,7 @@ import sys
 import threading
 import traceback
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dis import get_instructions
 from functools import partial
 from importlib import import_module
@@ -47,7 +47,7 @@ class Imports:
             if name in reach.modules or (name in libraries and name in reach.packages and is_imported(name))
         ]
         self.sources = _sources_of({name: own[name] for name in self._modules if name in own})
-        self._own, self._argv = set(own), sys.argv
+        self._own, self._argv, self._variables = set(own), sys.argv, set(os.environ)
         script = sys.modules["__main__"]
         self._settings = cloudpickle.dumps(of_interpreter())
         self._script: dict[str, object] = {
@@ -84,6 +84,8 @@ class Imports:
             if guard.refusal:
                 raise guard.refusal
         self._apply_settings()  # again, since the program may have changed what an import sets
+        for name in os.environ.keys() - self._variables:
+            del os.environ[name]
         os.fchdir(folder)
         os.close(folder)
         return finder
@@ -138,7 +140,7 @@ class Finder:
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
-        self.after_import: Callable[[], None] = lambda: None  # once none of these modules is half made
+        self.around_import: Callable[[], AbstractContextManager[None]] = nullcontext  # the outermost
         self._under_way: list[str] = []
 
     def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
@@ -154,9 +156,8 @@ class Finder:
             def exec_module(self, module: ModuleType) -> None:
                 finder._under_way.append(fullname)
                 try:
-                    super().exec_module(module)
-                    if finder._under_way == [fullname]:
-                        finder.after_import()
+                    with finder.around_import() if finder._under_way == [fullname] else nullcontext():
+                        super().exec_module(module)
                 finally:
                     finder._under_way.remove(fullname)
 

@@ -5,9 +5,9 @@ names the thing. Otherwise the thing is `left_behind`.
 """
 
 import sys
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from types import ModuleType, SimpleNamespace
@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.isolation import anatomy, left_behind, pickling, sealed
+from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.description import SCRIPT, Description, Made, Node, Ref, native_defaults
 from tallyhouse.worker.isolation.reach import PLAIN
 
@@ -26,6 +27,10 @@ _REUSED = "__pydantic_validator__", "__pydantic_serializer__"  # a copy defers t
 class Path(NamedTuple):
     text: str
     is_named: bool = True  # whether the handler's code has each name in it
+
+
+class _Unlisted:
+    """The new base of a class that the worker does not have."""
 
 
 class _CannotMake(Exception):
@@ -54,6 +59,16 @@ class Likeness:
         self._restored.clear()
         return self._part(self._roots, roots, path)
 
+    @contextmanager
+    def importing(self) -> Iterator[None]:
+        """Around a task's import of a module that the worker has. What that did to others' data is copied."""
+        holders = [each for number, each in self._settled.items() if not self._nodes[number].is_sealed]
+        before = [(each, anatomy.attributes(each), anatomy.items(each)) for each in holders]
+        yield
+        for each in before:
+            _undo_changes_to_data(*each)
+        self.mend_modules()
+
     def mend_modules(self, *more: tuple[Any, Any, Path]) -> None:
         """Those that have been imported since the last call."""
         names = [name for name in self._unseen if name in sys.modules]
@@ -69,6 +84,8 @@ class Likeness:
         finally:
             sys.setrecursionlimit(limit)
         for number in list(self._settled):
+            if self._nodes[number].subclasses and "__subclasses__" in self._names:
+                self._unlist_twins(number)
             if len(self._nodes[number].subclasses) > 1:
                 self._order_subclasses(number)
 
@@ -251,12 +268,41 @@ class Likeness:
         if is_module or issubclass(type(holder), type):
             _order_attributes(holder, list(node.attributes))
 
+    def _unlist_twins(self, number: int) -> None:
+        """A class that a factory makes comes twice: from the import, and from a pickle."""
+        base, below = self._settled[number], self._nodes[number].subclasses
+        spare = Counter(each.__name__ for each in type.__subclasses__(base))
+        spare.subtract(self._nodes[number].subclass_names)
+        wanted = {id(self._settled.get(each)) for each in below}
+        for each in type.__subclasses__(base):
+            name = each.__name__
+            if id(each) not in wanted and spare[name] > 0 and name in self._nodes[number].subclass_names:
+                spare[name] -= 1
+                try:
+                    anatomy.set_attribute(each, "__bases__", (_Unlisted,))
+                except TypeError as error:
+                    raise _refusal(Path(f"{base.__qualname__}.__subclasses__()")) from error
+
     def _order_subclasses(self, number: int) -> None:
         wanted = [self._settled[each] for each in self._nodes[number].subclasses if each in self._settled]
         if [each for each in type.__subclasses__(self._settled[number]) if each in wanted] != wanted:
             for each in wanted:
                 with suppress(TypeError):  # a native class has built it
                     anatomy.set_attribute(each, "__bases__", each.__bases__)  # which puts it last
+
+
+def _undo_changes_to_data(
+    holder: object, attributes: dict[str, Any], items: list[tuple[Any, Any]] | None
+) -> None:
+    for name, now in anatomy.attributes(holder).items():
+        if (old := attributes.get(name, now)) is not now and is_data([old, now]):
+            anatomy.set_attribute(holder, name, old)
+    if (
+        items is not None
+        and _identities(items, holder) != _identities(new := anatomy.items(holder) or [], holder)
+        and is_data([items, new])
+    ):
+        anatomy.set_items(holder, items)
 
 
 def _inside(mass: object, node: Node) -> Iterator[tuple[Ref, object]]:

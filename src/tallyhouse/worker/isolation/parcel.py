@@ -137,7 +137,7 @@ class Parcel:
             roots = self._unpack()
         likeness = Likeness(self._description, self._restore.find, restored)
         handler, *hooks = likeness.of_roots(roots)
-        finder.after_import = likeness.mend_modules
+        finder.around_import = likeness.importing
         return handler, hooks
 
     def _unpack(self) -> tuple[object, ...]:

@@ -42,6 +42,7 @@ def _patches(own: Mapping[str, ModuleType], reach: Reach) -> Iterator[tuple[str,
     for path, holder in _holders():
         for name, value in dict(vars(holder)).items():
             is_added = holder is builtins and name in reach.names and _is_no_builtin(name, value)
+            is_added |= type(value) is partial and getattr(value.func, "__name__", "") == name
             # One such as `sys.excepthook` is for the worker alone.
             if (is_added or _is_the_programs(value, homes)) and not name.endswith(("hook", "last_type")):
                 yield f"{path}.{name}", (setattr, holder, name, value)
@@ -79,8 +80,8 @@ def _is_the_programs(value: Any, homes: set[str]) -> bool:
     kind = type(value)
     if kind is partial or kind is MethodType:
         return _is_the_programs(value.func if kind is partial else value.__func__, homes)
-    if kind is FunctionType:
-        return value.__globals__.get("__name__") in homes
+    if kind is FunctionType:  # `autospec` makes one for its mock
+        return value.__globals__.get("__name__") in homes or _is_the_programs(vars(value).get("mock"), homes)
     if issubclass(kind, type):
         return module_of(value) in homes
     return kind.__name__.endswith("Mock") and module_of(kind) == "unittest.mock"

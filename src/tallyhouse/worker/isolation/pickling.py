@@ -11,6 +11,7 @@ import functools
 import gc
 import inspect
 import io
+import logging
 import marshal
 import math
 import pickle
@@ -21,6 +22,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from dis import get_instructions
+from enum import Enum
 from importlib import import_module
 from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -228,6 +230,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return object.__new__, (kind,), [object.__getstate__(value)], None, None, _fill_object
         if not issubclass(kind, type):
             renewal.refuse_handle(value)
+        if made := _reduce_heir(value):
+            return made
         reduced = super().reducer_override(value)
         if issubclass(kind, type) and isinstance(reduced, tuple) and reduced[2:]:  # it is sent whole
             if value.__flags__ & IMMUTABLE:
@@ -326,6 +330,31 @@ def _has_its_own_maker(kind: Any) -> bool:
         type(space.get("__new__")) is not BuiltinFunctionType and space.keys().isdisjoint(special)
         for space in spaces
     )
+
+
+def _reduce_heir(value: Any) -> tuple[object, ...] | None:
+    """A class of Python's that says how to pickle it, as `date` does, may leave out what a subclass adds."""
+    kind = type(value)
+    if _is_pythons(kind) or issubclass(kind, type | Enum):
+        return None
+    if issubclass(kind, logging.Logger):
+        added = vars(value).keys() - vars(logging.root).keys() - {"manager"}
+        return _new_logger, (kind, value.name), {name: vars(value)[name] for name in sorted(added)}
+    maker = next(each for each in kind.__mro__ if {"__reduce__", "__reduce_ex__"} & vars(each).keys())
+    if maker is object or not (_is_pythons(maker) and getattr(value, "__dict__", None)):
+        return None
+    reduced = value.__reduce_ex__(5)
+    is_bare = type(reduced) is tuple and reduced[0] is kind and len(reduced) == 2
+    return (*reduced, [vars(value)], None, None, _fill_object) if is_bare else None
+
+
+def _is_pythons(kind: type) -> bool:
+    return module_of(kind).partition(".")[0] in sys.stdlib_module_names
+
+
+def _new_logger(kind: type[logging.Logger], name: str) -> logging.Logger:
+    (logger := logging.getLogger(name)).__class__ = kind
+    return logger
 
 
 def _fill_object(empty: object, state: list[Any]) -> None:

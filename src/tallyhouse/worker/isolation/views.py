@@ -5,6 +5,7 @@ import sys
 from array import array
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Container
+from functools import partial
 from operator import getitem, methodcaller
 from types import BuiltinMethodType, MappingProxyType
 from typing import Any, NamedTuple
@@ -59,6 +60,9 @@ def of_memory(value: Any, placed: Container[int]) -> _Recipe | None:
     if owner is None or owner is value or id(owner) not in placed or not value.nbytes:
         loses_flag = type(value) is np.ndarray and not (value.flags.writeable or value.flags.forc)
         return (_read_only, (value.copy(),)) if loses_flag else None
+    if type(value) is np.ma.MaskedArray:
+        options = {"fill_value": value.fill_value, "hard_mask": value.hardmask}
+        return partial(np.ma.MaskedArray, **options), (value.data, value.mask)
     seen = np.asarray(value)
     if _flat(owner).dtype.hasobject and seen.dtype != owner.dtype:
         return (getitem, (owner, field)) if (field := _field_shown(owner, seen)) else None
