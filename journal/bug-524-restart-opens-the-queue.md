@@ -21,7 +21,7 @@
 Another broke the second fix: a panel's free judge began every round, which the paid one then finished. A bound of 32 such rounds still passed a small budget many times over. It is gone: rounds that have begun now go first, and pass the budget by one task for each slot.
 A third found that the bound had also kept such a queue from opening. The rule for restarts now does that, for a job with a budget and part of its workers.
 
-Reading that fix showed one more case. It let in every seat of a round that had its floor. So workers that thawed or were added doubled the spend (180 on a budget of 80), and started 58 tasks in a second at `rate=12`. The rule now covers every seat that had no worker.
+Reading that fix showed one more case. It let in every seat of a round that had its floor. So workers that thawed or were added doubled the spend (180 on a budget of 80), and started 58 tasks in a second at `rate=12`. The rule now covers every seat that had no worker, and its share of any later waves.
 
 **What was weighed.** Promise 3 says that an input does not wait for workers that do not exist, while a restart looks just like that for a moment. So inputs go on starting, and the bound has an end.
 Putting unstarted rounds back in the queue when workers come would keep both to the letter, but an opening is logged and cannot be undone.

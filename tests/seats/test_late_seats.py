@@ -4,6 +4,7 @@ import bisect
 
 import pytest
 
+from tallyhouse import Lead, Vote
 from tallyhouse.rounds.leading.starting.restarts import RESTART_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
@@ -176,6 +177,15 @@ def test_rounds_that_opened_with_no_worker_get_theirs_at_the_rate():
     assert sum(len(worker.tasks) for worker in workers) <= 1
     assert busiest_second(run_paying(bench, 9.5)) == 5
     assert [seal.status for seal in bench.seals] == ["complete"] * 40
+
+
+def test_their_later_waves_count_toward_the_rate():
+    bench = Bench(fanout=6, wave=2, until=Lead(6), aggregate=Vote(), deadline=60, rate=12)
+    bench.submit(12)
+    bench.run(6)
+    bench.hire("abcabc", work_s=0.01, value="yes", slots=16)
+    assert busiest_second(run_paying(bench, 7)) <= 12
+    assert [seal.fresh for seal in bench.seals] == [6] * 12
 
 
 def test_a_round_that_waited_for_its_workers_does_not_wait_for_the_rate_again():

@@ -100,7 +100,7 @@ class LateSeats:
                 line.let_go[key] = line.let_go.get(key, 0) | seats
                 line.given += wanted
                 unplaced += wanted
-                rates.dealt_late(job, seats.bit_count(), clock)
+                rates.dealt_late(job, _with_later_waves(open_round, seats), clock)
                 self._unseen.add(key)
                 self._rounds.touch([key])
             del line.held[heapq.heappop(line.order)[1]]
@@ -127,6 +127,12 @@ class LateSeats:
 def _admit(open_round: OpenRound, seats: Bitmap) -> None:
     """With them go the seats of its later waves."""
     open_round.admitted = seats and seats | ~open_round.seats.seats
+
+
+def _with_later_waves(open_round: OpenRound, seats: Bitmap) -> int:
+    """How many tasks these seats stand for."""
+    fanout = open_round.round.spec.fanout
+    return seats.bit_count() * max(fanout, open_round.round.most_seats) // fanout
 
 
 def _could_not_finish(job: Job, open_round: OpenRound, seats: Bitmap) -> bool:
