@@ -6,8 +6,10 @@
 
 **Cause.** Only a job with no period opened withdrawn inputs out of turn. A periodic one left them to its schedule, which stands still while it is halted.
 
-**Fix.** A periodic job that may not start opens them at once too. Each takes the time of the last scheduled start, so the schedule keeps its phase.
+**Fix.** A periodic job that may not start opens them at once too. The entry marks them, so that the schedule stays as it is.
+
+**What failed.** The first fix gave each the time of the last scheduled start, and so needed no new format. An independent model tester found that this can be in the future, after `start_at`. No later round then sealed.
 
 **Test.** `tests/seats/test_halted_periodic_jobs.py`.
 
-**Cost.** None: entries apply as before.
+**Cost.** A field in shard format 8.

@@ -38,3 +38,14 @@ def test_its_withdrawn_inputs_seal_at_once_and_shift_no_start(halt, every, has_e
     first, job = bench.seals[0], bench.shards[1].machine.jobs[1]
     assert round((job.next_start - first.started) / every, 6) % 1 == 0
     assert [seal.key for seal in bench.seals[3:]] == ["z"] * (every < 1)
+
+
+def test_a_cancel_before_a_distant_first_start_holds_up_no_seal():
+    bench = Bench(fanout=1, every=0.5, deadline=1)
+    leader, job = bench.shards[1].leader, bench.shards[1].machine.jobs[1]
+    job.next_start = first_start = bench.now + 3600
+    leader.command(ChangeJob(job=1, client=b"c", serial=1, state="paused"), id)
+    bench.submit(key="k")
+    leader.command(ChangeJob(job=1, client=b"c", serial=2, cancel=True), id)
+    bench.run(0.5)
+    assert [seal.cancelled for seal in bench.seals] == [True] and job.next_start == first_start

@@ -24,6 +24,7 @@ class Open(Struct, array_like=True):
     started: float
     eligible: int
     version: str | None = ANY_VERSION  # of the workers that it will use
+    is_unscheduled: bool = False  # from format 8: a periodic job's next start stays as it is
 
 
 class Skip(Struct, array_like=True):

@@ -270,15 +270,15 @@ class Machine:
         job = self.jobs[skip.job]
         job.next_start += skip.starts * (job.spec.every or 0.0)
         job.has_chosen_start = False
-        job.skipped += skip.starts
-        job.unreported_skips += skip.starts
+        job.skipped, job.unreported_skips = job.skipped + skip.starts, job.unreported_skips + skip.starts
 
     def _open(self, opening: Open, count: int = 1) -> None:
         """The job's next rounds."""
         job, version = self.jobs[opening.job], self.jobs.format
         spec, rules, started = job.spec, rules_of(job.spec), opening.started
         times = started, spec.deadline, started + spec.deadline + spec.late_window
-        job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
+        if not opening.is_unscheduled:
+            job.next_start, job.has_chosen_start = started + (spec.every or 0.0), False
         if version > 6:
             job.latest_due = max(job.latest_due, started + spec.deadline)
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0

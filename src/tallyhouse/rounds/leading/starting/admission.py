@@ -47,7 +47,7 @@ from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.starting.restarts import Restarts
 from tallyhouse.rounds.leading.starting.rivals import ALONE, UNSEEN, Announcer, Crowd, Rival
-from tallyhouse.rounds.leading.starting.schedule import last_start, may_start
+from tallyhouse.rounds.leading.starting.schedule import may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
     has_room,
@@ -189,7 +189,9 @@ class Admission:
             withdrawn = itertools.takewhile(
                 attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
             )
-            opens += [Open(job.id, last_start(job, clock), 0, UNDECIDED) for _ in withdrawn]
+            opens += [
+                Open(job.id, clock, 0, UNDECIDED, is_unscheduled=bool(job.spec.every)) for _ in withdrawn
+            ]
         return opens
 
     def _join(self, line: Line, job: Job) -> None:

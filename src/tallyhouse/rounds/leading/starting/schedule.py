@@ -56,13 +56,6 @@ def may_start(job: Job) -> bool:
     return job.has_input and not job.held and (not job.is_halted or job.to_reopen > 0)
 
 
-def last_start(job: Job, clock: float) -> float:
-    """For a round that opens out of turn, and so must not shift its job's schedule, if that has one."""
-    if not (every := job.spec.every):
-        return clock
-    return job.next_start + every * max(-1, math.floor((clock - job.next_start) / every))
-
-
 def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
     """The starts to pass over, then the scheduled start of each round to open now."""
     spec = job.spec
