@@ -47,6 +47,9 @@ class Notes:
     def wake_at(self):
         return math.inf
 
+    def digest(self):
+        return None
+
     def strain_s(self):
         return 0.0
 

@@ -81,15 +81,14 @@ def renumber(machine):
 
 
 @pytest.mark.parametrize("spoil", [lose_an_input, swap_inputs, change_a_request, renumber])
-@pytest.mark.parametrize("count", [1, 2])
-def test_followers_that_differ_take_the_leaders_state_and_keep_it_through_a_restart(spoil, count):
+@pytest.mark.parametrize("on_leader", [False, True])
+def test_a_replica_that_differs_takes_the_majoritys_state_and_keeps_it_through_a_restart(spoil, on_leader):
     with graded_story() as story:
         story.call(ChangeJob(job=1, client=b"c", serial=1, state="paused"))
         assert [story.call(story.submit(key), int) for key in ("cat", "dan")] == [3, 4]
         story.settle()
-        sound = story.leader
-        for node in followers(story)[:count]:
-            spoil(machine_of(node))
+        odd, sound = followers(story)
+        spoil(machine_of(story.leader if on_leader else odd))
         story.call(ChangeJob(job=1, client=b"c", serial=2, state="running"))
         story.seal("eve")
         assert_mended(story)

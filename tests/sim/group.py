@@ -70,6 +70,9 @@ class Chain:
     def wake_at(self):
         return self._due_at if self._group.period_s else math.inf
 
+    def digest(self):
+        return None
+
     def strain_s(self):
         return 0.0
 

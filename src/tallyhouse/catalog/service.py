@@ -87,6 +87,12 @@ class CatalogService:
     def wake_at(self) -> float:
         return -math.inf if self._queue else math.inf
 
+    def digest(self) -> None:
+        """Its replicas are not compared."""
+
+    def overrule(self, error: Exception) -> None:
+        """With no digest, it is never overruled."""
+
     def strain_s(self) -> float:
         return 0.0
 

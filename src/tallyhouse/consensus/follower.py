@@ -4,6 +4,7 @@ import math
 
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.log import Log
+from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Position
 from tallyhouse.consensus.transfer import Incoming
 
@@ -13,18 +14,22 @@ class HistoryConflictError(Exception):
 
 
 class Follower:
-    def __init__(self, leader: str, term: int, log: Log, unfinished: Incoming | None) -> None:
+    def __init__(
+        self, leader: str, term: int, log: Log, machine: Machine, unfinished: Incoming | None
+    ) -> None:
         self.leader = leader
         self.heard_at = self.overdue_at = -math.inf
         self.entries_at = -math.inf  # when the last came
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
-        self.astray_at = 0  # as in Appended
+        self.owes_digest = False  # see witnesses.py
         self.may_wait = False  # to sync: see reserves.py
         self.incoming: Incoming | None = None
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
         self._term = term
         self._log = log
+        self._machine = machine
+        self._agreed: tuple[int, int] | None = None  # an index, and a majority's digest there
         self._verified = 0  # the log is known to be the leader's up to here
         self._reported = 0
         self._goal = math.inf  # the leader's commit, when it was first known to be the current leader
@@ -56,6 +61,9 @@ class Follower:
         self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:
             return
+        self.owes_digest = message.wants_digest
+        if message.agreed is not None:
+            self._agreed = message.commit, message.agreed
         if log.has(message.prev_index, message.prev_term):
             self._extend(message)
         elif message.prev_index < log.base and not self._after_force():
@@ -66,9 +74,23 @@ class Follower:
             self._rewind_to = log.last if message.prev_index > log.last else log.commit
             self._reply_due = True
 
+    def witness(self, now: float) -> bool:
+        """Applies what the leader waits to hear of, and heeds the majority. Returns whether it did either."""
+        machine, has_applied = self._machine, self.owes_digest and self._machine.backlog > 0
+        if has_applied:
+            machine.apply(now)
+            self._reply_due = True
+        self.owes_digest &= machine.backlog > 0
+        if self._agreed and self._agreed[0] == machine.applied <= self._verified:
+            (_, agreed), self._agreed = self._agreed, None
+            if machine.digest() not in (None, agreed):
+                machine.overrule("its leader's")
+                return True
+        return has_applied
+
     def chunk(self, message: Chunk) -> ChunkReceived | None:
         position = message.position
-        is_needed = self.diverged or 0 < self.astray_at <= position.index
+        is_needed = self.diverged or 0 < self._machine.astray_at <= position.index
         if not is_needed and self._log.has(position.index, position.term):
             self._verify(position.index)
             return None
@@ -88,7 +110,7 @@ class Follower:
     def _verify(self, index: int) -> None:
         self._verified = max(self._verified, index)
         coming = self.incoming.position.index if self.incoming else math.inf
-        if coming <= self._verified and not 0 < self.astray_at <= coming:
+        if coming <= self._verified and not 0 < self._machine.astray_at <= coming:
             self.incoming = None
         self.unfinished = self.incoming
 
@@ -104,8 +126,12 @@ class Follower:
         match = self._match
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
-        troubles = self.diverged, cramped, is_jammed, self.astray_at
-        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, *troubles)
+        troubles = self.diverged, cramped, is_jammed
+        machine = self._machine
+        is_of_this_log = machine.applied <= self._verified
+        digest = machine.digest() if is_of_this_log else None
+        state = machine.astray_at, machine.applied, digest
+        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, *troubles, *state)
 
     def _extend(self, message: Append) -> None:
         log, index = self._log, message.prev_index

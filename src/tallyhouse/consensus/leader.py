@@ -3,6 +3,7 @@
 - An entry commits once a quorum of seated identities has synced it, or a later one, in this term.
 - The service leads only after the term's first entry is applied, so it starts from all committed state.
 - The service is asked for an entry only when its last one is applied, so one is in flight at a time.
+  A majority first confirms the state that this left: see witnesses.py.
 - The membership changes by one seat at a time, after the last change and the term's first entry commit.
 - A successor is told to take over only when it has the whole log, and nothing is proposed meanwhile.
 - A leader whose service may not serve only copies its log, and hands over to the first replica that may.
@@ -21,6 +22,7 @@ from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.reserves import Reserves
 from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.consensus.witnesses import Witnesses
 from tallyhouse.stalls import STALL_S
 
 CAUGHT_UP_ENTRIES = 16
@@ -41,6 +43,7 @@ class Leader:
         now: float,
     ) -> None:
         self.replication = Replication(term, log, machine, output, tuning)
+        self.witnesses = Witnesses(machine, self.replication, tuning)
         self.serving = False  # the service has been told to lead
         self.contact_at = -math.inf  # when it last sent something that a quorum answered
         self.membership = won
@@ -76,7 +79,7 @@ class Leader:
     def is_waiting(self) -> bool:
         """Whether a step would commit nothing, send nothing and confirm nothing that cannot wait."""
         log, replication = self._log, self.replication
-        if self._quorum_value(_match, log.synced) > log.commit:
+        if self._quorum_value(_match, log.synced) > log.commit or self.witnesses.is_awaited:
             return False
         if self._successor or self.membership.unanimous or self._placement.retiring:
             return False
@@ -123,6 +126,8 @@ class Leader:
     def step(self, now: float) -> None:
         self._commit(now)
         self._machine.apply(now)
+        if self._machine.applied >= self._first:
+            self.witnesses.step(self._voters(), self.membership.quorum, now)
         if self.serving and not self._machine.may_serve:
             self.serving = False
             self._machine.service.follow(now)
@@ -149,7 +154,7 @@ class Leader:
     def wake_at(self) -> float:
         beat_at = min([self._reserves.call_at, *map(_beat_at, self.replication.peers.values())])
         if self.replication.slack_s or not self._may_propose():
-            return beat_at
+            return min(beat_at, self.witnesses.wake_at)
         return min(beat_at, self._machine.service.wake_at())
 
     def _is_sole_hope(self, heard_at: float) -> bool:
@@ -172,7 +177,8 @@ class Leader:
             self._depose_at = max(self._depose_at, now + self._tuning.quorum_s)
 
     def _may_propose(self) -> bool:
-        return self.serving and self._machine.applied >= self._proposed and not self._successor
+        is_ready = self._machine.applied >= self._proposed and not self.witnesses.is_awaited
+        return self.serving and is_ready and not self._successor
 
     def _voters(self) -> list[Peer]:
         holds = self.membership.holds

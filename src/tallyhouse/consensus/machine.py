@@ -11,16 +11,15 @@ from tallyhouse.consensus.tuning import Tuning
 
 REST_TIMES = 3  # as long as a snapshot took, in which the log may grow
 RESTING_INTERVALS = 8  # to so many
-ASTRAY_ADVICE = (
-    "it answers nothing until it has a peer's state. See 'Replicas that differ' in docs/recovery.md"
-)
+ADVICE = "See 'Replicas that differ' in docs/recovery.md"
+ASTRAY_ADVICE = f"it answers nothing until it has a peer's state. {ADVICE}"
 
 
 class Machine:
     def __init__(self, service: Service, log: Log, tuning: Tuning, random: Random) -> None:
         self.service = service
         self.applied = 0
-        self.fed_term = 0  # of the last entry or snapshot that the service took
+        self.fed_index = self.fed_term = 0  # of the last entry or snapshot that the service took
         self.snapshot_index = 0
         self.snapshot_wanted = False
         self.saving = False
@@ -28,6 +27,7 @@ class Machine:
         self.astray_at = 0  # the entry that the service could not take,
         self.astray_alarm = ""  # and why
         self.is_held_back = False  # by its owner, from serving as leader
+        self.is_witness = True  # its state has a say in which is the majority's
         self.settled_at = -math.inf  # until then a routine snapshot may wait
         self._log = log
         self._tuning = tuning
@@ -44,6 +44,22 @@ class Machine:
     def may_serve(self) -> bool:
         return not (self.astray_at or self.is_held_back)
 
+    def digest(self) -> int | None:
+        return self.service.digest() if self.is_witness and not self.astray_at else None
+
+    def overrule(self, whose: str) -> None:
+        self._go_astray(error := AstrayError(f"its state differs from {whose}"))
+        self.service.overrule(error)
+
+    def _go_astray(self, error: AstrayError) -> None:
+        self.astray_at = self.applied + 1
+        self.astray_alarm = f"it cannot apply entry {self.astray_at}: {error}; {ASTRAY_ADVICE}"
+
+    def hold_back(self, is_held_back: bool) -> None:
+        """The owner is choosing among the replicas' states, and may choose a minority's."""
+        self.is_held_back = is_held_back
+        self.is_witness &= not is_held_back
+
     def apply(self, now: float) -> None:
         if not self.backlog:
             return
@@ -55,15 +71,16 @@ class Machine:
                 try:
                     self.service.apply(entry.data, now)
                 except AstrayError as error:
-                    self.astray_at, self.applied = self.applied, self.applied - 1
-                    self.astray_alarm = f"it cannot apply entry {self.astray_at}: {error}; {ASTRAY_ADVICE}"
+                    self.applied -= 1
+                    self._go_astray(error)
                     break
-                self.fed_term = entry.term
+                self.fed_index, self.fed_term = self.applied, entry.term
         self._log.evict(self.applied, self._tuning.memory_bytes)
 
     def restore(self, snapshot: Snapshot, now: float) -> None:
         self.service.restore(snapshot.data, now)
-        self.applied = self.snapshot_index = snapshot.position.index
+        self.applied = self.fed_index = self.snapshot_index = snapshot.position.index
+        self.is_witness = True
         self.fed_term, self.astray_at, self.astray_alarm = snapshot.position.term, 0, ""
 
     def is_mended_by(self, index: int) -> bool:

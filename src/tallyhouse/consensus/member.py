@@ -166,7 +166,7 @@ class Member:
         self._placement.slowness = slowness
 
     def hold_back(self, is_held_back: bool) -> None:
-        self._machine.is_held_back = is_held_back
+        self._machine.hold_back(is_held_back)
 
     def purge(self, now: float) -> None:
         """Soon leave nothing on this disk but the state, and the entries that are yet to be applied."""
@@ -193,6 +193,7 @@ class Member:
         if self.stalls.look(now):
             (self._leader or self._election).excuse_stall(now)
         self._share_patience()
+        self._is_stirred |= self._follower is not None and self._follower.witness(now)
         is_routine = self._has_traffic and not self._is_stirred and now < self._reviewed_at + REVIEW_S
         self._is_stirred = self._has_traffic = False
         if is_routine := is_routine and self._hears_leader(now):
@@ -232,6 +233,7 @@ class Member:
         if self._leader:
             role, leader = "leader", self._placement.me
         damage = self._damage if self._writer.state.lost else ""
+        damage = damage or (self._leader.witnesses.alarm if self._leader else "")
         return MemberStatus(
             role=role,
             leader=leader,
@@ -349,7 +351,7 @@ class Member:
 
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
         follower = self._follower = self._follower or Follower(
-            node, message.term, self._log, self._unfinished
+            node, message.term, self._log, self._machine, self._unfinished
         )
         follower.heard_at, follower.overdue_at = now, now + self._tuning.overdue_s
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
@@ -382,7 +384,6 @@ class Member:
         if (follower := self._follower) and follower.owes_reply:
             writer, is_near = self._writer, self._machine.backlog <= CAUGHT_UP_ENTRIES
             fit = is_near and self._may_lead(now) and self._machine.may_serve and not writer.state.lost
-            follower.astray_at = self._machine.astray_at
             reply = follower.reply(self._identity, fit, self._placement.cramped, bool(writer.error))
             self._output.sends.append((follower.leader, reply))
 
@@ -407,7 +408,8 @@ class Member:
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
         backlog, log, tuning = self._machine.backlog, self._log, self._tuning
-        if not 0 < backlog < tuning.apply_entries or not self._hears_leader(now):
+        is_asked = self._follower is not None and self._follower.owes_digest
+        if is_asked or not 0 < backlog < tuning.apply_entries or not self._hears_leader(now):
             return backlog > 0
         if log.size_bytes(self._machine.applied, log.commit) >= tuning.apply_bytes:
             return True
@@ -461,7 +463,6 @@ class Member:
             log.commit = max(log.commit, position.index)
             self._machine.restore(snapshot, now)
         if follower:
-            follower.astray_at = self._machine.astray_at
             follower.installed(position)
 
     def _take_output(self, is_routine: bool) -> Output:

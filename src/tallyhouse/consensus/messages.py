@@ -37,6 +37,8 @@ class Append(_Message, frozen=True, tag="raft.append"):
     slack_s: float = 0.0  # how much later than usual the next beat may come
     starved_s: float = 0.0  # and later still, as the leader keeps stalling: see stalls.py
     may_wait: bool = False  # the follower need not sync at once: see reserves.py
+    wants_digest: bool = False  # the follower should apply at once, and reply: see witnesses.py
+    agreed: int | None = None  # a majority's digest at `commit`
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):
@@ -49,6 +51,8 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     cramped: int = 0  # see Placement
     is_jammed: bool = False  # its last write failed
     astray_at: int = 0  # an entry that its state cannot take, so that it needs a snapshot from there on
+    applied: int = 0
+    digest: int | None = None  # of its state there
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):

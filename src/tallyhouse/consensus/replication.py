@@ -22,6 +22,8 @@ class Peer:
     fit: bool = False
     diverged: bool = False
     astray_at: int = 0
+    applied: int = 0
+    digest: int | None = None
     cramped: int = 0
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
@@ -43,6 +45,8 @@ class Replication:
         self.peers: dict[str, Peer] = {}
         self.slack_s = self.starved_s = 0.0  # for followers to add to their timeouts
         self.asked_at = -math.inf  # when it last beat out of turn
+        self.wants_digest = False  # as in Append,
+        self.agreed: int | None = None  # and likewise
         self._term = term
         self._log = log
         self._machine = machine
@@ -78,6 +82,7 @@ class Replication:
             peer.stalled_at = now
         peer.fit, peer.diverged, peer.heard_at, peer.has_reset = reply.fit, reply.diverged, now, False
         peer.cramped, peer.is_jammed, peer.astray_at = reply.cramped, reply.is_jammed, reply.astray_at
+        peer.applied, peer.digest = reply.applied, reply.digest
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
         peer.window_start = max(peer.window_start, peer.match)
@@ -137,8 +142,8 @@ class Replication:
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        leniency = self.slack_s, self.starved_s, peer.is_reserve
-        message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *leniency)
+        terms = self.slack_s, self.starved_s, peer.is_reserve, self.wants_digest, self.agreed
+        message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *terms)
         self._output.sends.append((node, message))
         peer.sent += len(entries)
         peer.ration_bytes -= log.size_bytes(prev, prev + len(entries))

@@ -23,6 +23,12 @@ class Service(Protocol):
         After an AstrayError it is given no more, and does not lead, until it has another replica's snapshot.
         """
 
+    def digest(self) -> int | None:
+        """The same on all replicas that have applied the same entries, or None if it is not compared."""
+
+    def overrule(self, error: AstrayError) -> None:
+        """A majority has another digest. What follows is as if `apply` had raised this."""
+
     def snapshot(self) -> Callable[[], bytes | memoryview]:
         """Capture the state quickly.
 

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
@@ -160,15 +161,16 @@ class StoredShard(Shard):
         return super()._encoded(entry)
 
     def apply(self, entry: bytes, now: float) -> None:
-        try:
-            super().apply(entry, now)
-        except AstrayError as error:
-            log.exception("the replica cannot apply its log: %s; %s", error, ASTRAY_ADVICE)
-            raise
+        super().apply(entry, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         if (term := self._coming_term) is not None:
             self._coming_term = None
             super().lead(term, now)
+
+    def overrule(self, error: AstrayError) -> None:
+        cause = sys.exception()
+        log.exception("the replica cannot apply its log: %s; %s", error, ASTRAY_ADVICE, exc_info=cause)
+        super().overrule(error)
 
     def _seals_of(self, entry: Entry) -> list[SealRecord]:
         """One of each run is enough to wake its readers, who find the rest in `recent`."""

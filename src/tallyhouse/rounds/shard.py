@@ -42,7 +42,7 @@ class Shard:
         self.clock = clock
         self.machine = Machine()
         self.review = Review()  # of the log that it started with
-        self.is_astray = False  # its state could not take an entry, and must answer nothing
+        self.is_astray = False  # its state is not the shard's, and must answer nothing
         self.leader: Leader | None = None
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
@@ -82,8 +82,9 @@ class Shard:
         except MemoryError:  # which says nothing of the state
             raise
         except Exception as error:
-            self.is_astray, self.machine.records, self.seals = True, [], []
-            raise AstrayError(str(error) if isinstance(error, AstrayError) else repr(error)) from error
+            astray = AstrayError(str(error) if isinstance(error, AstrayError) else repr(error))
+            self.overrule(astray)
+            raise astray from error
         self._surroundings.marks.prepare(decoded.names, self.machine.names)
         self.seals += self._seals_of(decoded)
         if self.leader:
@@ -92,6 +93,12 @@ class Shard:
                 self._count(job_id, [seal for seal in seals if not seal.cancelled])
             for place, alike in decoded.alike.items():
                 self._count_alike(decoded.seals[place], alike.elapsed)
+
+    def digest(self) -> int | None:
+        return agreement.digest_of(self.machine) if self.machine.migrated_to > 6 else None
+
+    def overrule(self, error: AstrayError) -> None:
+        self.is_astray, self.machine.records, self.seals = True, [], []
 
     def _seals_of(self, entry: Entry) -> list[SealRecord]:
         return entry.all_seals()
