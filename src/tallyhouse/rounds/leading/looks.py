@@ -4,6 +4,7 @@ A fleet that returns, or a new leader, can make thousands of rounds due a look a
 that a job with one such round does not wait for all of them. Rounds that may close can go out of turn.
 """
 
+import heapq
 import math
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -12,6 +13,7 @@ from itertools import islice
 from tallyhouse.wire.mesh import job_of
 
 LONGEST_STEP_S = 0.3  # that one entry adds to any wait, so that a single stall proves little
+STALE_DEADLINES = 4096
 
 
 class Looks:
@@ -24,9 +26,13 @@ class Looks:
         self._turn_at: dict[int, float] = {}  # by job: when it last had one
         self._urgent: dict[int, OrderedDict[int, None]] = {}  # by job: those of its keys that go first
         self._owed: dict[int, int] = {}  # by job: see `owe`
+        self._deadlines: list[tuple[float, int]] = []  # a heap, of rounds that came here before theirs
 
     def __bool__(self) -> bool:
         return bool(self._keys)
+
+    def __contains__(self, key: int) -> bool:
+        return key in self._keys.get(job_of(key), ())
 
     @property
     def turn_wait_s(self) -> float:
@@ -60,7 +66,7 @@ class Looks:
     def follow(self, clock: float) -> None:
         self.now, self._followed = self.now + min(clock - self._followed, LONGEST_STEP_S), clock
         if not self._keys:
-            self._idle_at = self.now
+            self._idle_at, self._deadlines = self.now, []
         owed, self._owed = list(self._owed.values()), {}
         self.add(owed)
         self.put_first(owed)
@@ -74,6 +80,18 @@ class Looks:
         for key in keys:
             job = job_of(key)
             (self._keys.get(job) or self._keys.setdefault(job, OrderedDict())).setdefault(key, self.now)
+
+    def hasten_overdue(self, dues: list[tuple[float, int]], clock: float) -> None:
+        """Takes the deadlines and keys of new rounds. One whose deadline passes here has no other timer."""
+        for due in dues:
+            heapq.heappush(self._deadlines, due)
+        if len(self._deadlines) > STALE_DEADLINES + 2 * sum(map(len, self._keys.values())):
+            self._deadlines = sorted({due for due in self._deadlines if due[1] in self})
+        overdue = []
+        while self._deadlines and self._deadlines[0][0] <= clock:
+            overdue.append(heapq.heappop(self._deadlines)[1])
+        for key in sorted(filter(self.__contains__, overdue)):
+            self.hasten(key)
 
     def hasten(self, key: int) -> None:
         """It goes ahead of its job's other rounds, since it is overdue or later ones wait for it."""
