@@ -113,6 +113,7 @@ class ShardApp(App):
             thread_time,
             config.name,
             self._silent_s,
+            is_starved=lambda: replica.host.stalls.is_starved,
             wall_time=time.time,
             on_error=RoundErrors().note,
             age_s=lambda clock: self.service.clock.read(monotonic()) - clock,

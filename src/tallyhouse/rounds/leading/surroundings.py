@@ -19,6 +19,7 @@ class Surroundings:
     stopwatch: Stopwatch = lambda: 0.0
     node: str = ""  # that this replica runs on
     silent_s: Callable[[str], float] = lambda node: 0.0  # how long nothing has come from a node
+    is_starved: Callable[[], bool] = lambda: False  # this process: see stalls.py
     blocked: str = ""  # why no round may open
     network_lag_s: float = 0.0  # see replica/crowding.py
     stretch: float = 1.0  # of the time between entries

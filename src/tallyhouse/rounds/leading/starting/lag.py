@@ -68,8 +68,12 @@ class Lag:
         self._were_quick.append(self._commit_lag_s < TARGET_S)
 
     def follow(self, waited_s: float, silent_s: float, elapsed_s: float) -> None:
-        """Pressure is in seconds of lag, and fades half as fast as it builds."""
-        kept, step_s = self._kept, min(elapsed_s, LONGEST_STEP_S)
+        """Pressure is in seconds of lag, and fades half as fast as it builds.
+
+        One long step proves little, unless the process keeps stalling.
+        """
+        kept = self._kept
+        step_s = min(elapsed_s, SUSTAIN_S if kept.is_starved() else LONGEST_STEP_S)
         self.latest_s = min(max(waited_s, self._commit_lag_s, kept.network_lag_s), STOP_S)
         self._commit_lag_s, self._silent_s = 0.0, silent_s
         self.seconds += (self.latest_s - self.seconds) * min(1.0, step_s / TARGET_S)

@@ -48,8 +48,12 @@ class Overload:
     def __init__(
         self, surroundings: Surroundings, clock: float, unled_s: float = 0.0, seats: int = 0
     ) -> None:
-        """A new leader's window is the `seats` that are open. `unled_s` is the time since the last entry."""
+        """A new leader's window is the `seats` that are open. `unled_s` is the time since the last entry.
+
+        That time was no rest if this process is starved, since the overload itself then made it so long.
+        """
         self._kept, self._looked = surroundings, clock
+        unled_s = 0.0 if surroundings.is_starved() else unled_s
         if unled_s > CALM_S:
             surroundings.start_rate = math.inf
         self.lag = Lag(surroundings, self.is_on, unled_s)
