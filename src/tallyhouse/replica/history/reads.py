@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+from collections import deque
 from time import monotonic
 
 import numpy as np
@@ -24,11 +25,12 @@ from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.storage.history_file import PAGE_ROWS
 from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadSeals, Recall, Seals
-from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.mesh import RESULT, round_key
 
 PAGE_SEALS = 4096
 PAGE_BYTES = 2 * limits.MIB
 PAGE_NAMES = 20_000
+RECALL_ROUNDS = 48  # in one read, since each read waits for a turn of a loop that may be overloaded
 
 
 class Reads:
@@ -168,19 +170,25 @@ class Reads:
             raise NotLeader("this replica has yet to hear of a recovery")
         rows = np.frombuffer(call.rows, RESULT)
         outcomes = np.zeros(len(rows), "<u4")
-        for key in np.unique(rows["key"]).tolist():
-            job_id, number = divmod(key, 1 << 32)
+        keys = np.unique(rows["key"]).tolist()
+        rounds = [divmod(key, 1 << 32) for key in keys]
+        arrived = monotonic()
+        for job_id, number in rounds:
             job = self._shard.machine.jobs.get(job_id)
             if job is None:
-                await self._confirmer.leads(monotonic())
-            elif job.retired < number or key in self._shard.machine.rounds:
+                await self._confirmer.leads(arrived)
+            elif job.retired < number or round_key(job_id, number) in self._shard.machine.rounds:
                 raise NotLeader("this replica is behind")
-            stored = await self._archive.get(
-                [records.detail_key(job_id, number), records.ledger_key(job_id, number)]
-            )
+        unread = [key_of(*each) for each in rounds for key_of in (records.detail_key, records.ledger_key)]
+        stored: deque[bytes | None] = deque()
+        for key, (_, number) in zip(keys, rounds, strict=True):
+            while len(stored) < 2:
+                bodies = await self._archive.get_first(unread[: 2 * RECALL_ROUNDS], PAGE_BYTES, False)
+                stored += bodies
+                del unread[: len(bodies)]
             picked = rows["key"] == key
             outcomes[picked] = records.recall(
-                number, stored[0], stored[1], rows[picked], self._archive.clock()
+                number, stored.popleft(), stored.popleft(), rows[picked], self._archive.clock()
             )
         return outcomes.tobytes()
 
