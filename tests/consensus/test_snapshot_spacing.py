@@ -13,7 +13,7 @@ from tallyhouse.consensus.tuning import Tuning
 def test_a_slow_snapshot_lets_the_log_grow_further_before_the_next(took_s, intervals, is_due):
     log, tuning = Mock(), Tuning()
     log.size_bytes.return_value, log.position.return_value.index = intervals * tuning.snapshot_bytes, 0
-    machine = Machine(service=Mock(), log=log, tuning=tuning, random=Random(0))
+    machine = Machine(service=Mock(work=lambda: 0), log=log, tuning=tuning, random=Random(0))
     save = machine.next_save(False, 0.0)
     machine.saving = True
     assert machine.next_save(False, took_s) is None

@@ -50,6 +50,9 @@ class Notes:
     def digest(self):
         return None
 
+    def work(self):
+        return 0
+
     def strain_s(self):
         return 0.0
 

@@ -73,6 +73,9 @@ class Chain:
     def digest(self):
         return None
 
+    def work(self):
+        return 0
+
     def strain_s(self):
         return 0.0
 

@@ -93,6 +93,9 @@ class CatalogService:
     def overrule(self, error: Exception) -> None:
         """With no digest, it is never overruled."""
 
+    def work(self) -> int:
+        return 0
+
     def strain_s(self) -> float:
         return 0.0
 

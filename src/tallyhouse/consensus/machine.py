@@ -34,6 +34,7 @@ class Machine:
         self._random = random
         self._retry_at = self._scrub_at = self._rested_at = -math.inf
         self._saving_since = math.inf
+        self._saved_work = 0
         self._draw_interval()
 
     @property
@@ -80,7 +81,7 @@ class Machine:
     def restore(self, snapshot: Snapshot, now: float) -> None:
         self.service.restore(snapshot.data, now)
         self.applied = self.fed_index = self.snapshot_index = snapshot.position.index
-        self.is_witness = True
+        self.is_witness, self._saved_work = True, self.service.work()
         self.fed_term, self.astray_at, self.astray_alarm = snapshot.position.term, 0, ""
 
     def is_mended_by(self, index: int) -> bool:
@@ -104,15 +105,16 @@ class Machine:
     def next_save(self, purge: bool, now: float) -> Save | None:
         if self.saving:
             self._rested_at = now + REST_TIMES * (now - self._saving_since)
-        interval_bytes = self._interval_bytes * (RESTING_INTERVALS if now < self._rested_at else 1)
+        stretch = RESTING_INTERVALS if now < self._rested_at else 1
         intervals = max(
             (self.applied - self.snapshot_index) / self._interval_entries,
-            self._log.size_bytes(self.snapshot_index, self.applied) / interval_bytes,
+            self._log.size_bytes(self.snapshot_index, self.applied) / (self._interval_bytes * stretch),
+            (self.service.work() - self._saved_work) / (self._interval_work * stretch),
         )
         due = purge or self.snapshot_wanted or intervals >= (2 if now < self.settled_at else 1)
         if not due or self.astray_at or not self.may_save(now):
             return None
-        self._saving_since = now
+        self._saving_since, self._saved_work = now, self.service.work()
         return Save(self._log.position(self.applied), self.service.snapshot(), purge)
 
     def next_scrub(self, now: float) -> Scrub | None:
@@ -147,3 +149,4 @@ class Machine:
         share = self._random.uniform(0.75, 1.25)
         self._interval_entries = share * self._tuning.snapshot_entries
         self._interval_bytes = share * self._tuning.snapshot_bytes
+        self._interval_work = share * self._tuning.snapshot_work

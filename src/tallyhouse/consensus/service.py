@@ -29,6 +29,9 @@ class Service(Protocol):
     def overrule(self, error: AstrayError) -> None:
         """A majority has another digest. What follows is as if `apply` had raised this."""
 
+    def work(self) -> int:
+        """A count that rises with the cost of the entries that led to this state, whatever their size."""
+
     def snapshot(self) -> Callable[[], bytes | memoryview]:
         """Capture the state quickly.
 

@@ -71,3 +71,4 @@ class Tuning:
     snapshot_bytes: int = 128 * MIB
     settle_s: float = 3.0  # after a term ends, in which a routine snapshot would slow the failover
     snapshot_entries: int = 20_000
+    snapshot_work: int = 150_000  # see `Service.work`. A shard replays so much in about 2 s.

@@ -127,6 +127,9 @@ class Shard:
                 totals.counters[name] = totals.counters.get(name, 0) + count
         return totals
 
+    def work(self) -> int:
+        return self.machine.seq  # the records that it has made, about three for each round
+
     def snapshot(self) -> Callable[[], memoryview]:
         return snapshot.capture(self.machine, self.rest)
 
