@@ -356,6 +356,8 @@ class ShardApp(App):
         if call.cancel and call.running and call.owner:
             await withdrawn.seal_early(cluster, self.service, self.archive, self._commit, jobs.find(call.job))
             self._reads.wake(call.job)
+            if jobs.find(call.job).open_count:  # the next entry seals those that have just opened
+                await self._barrier()
         return info
 
     async def _change(self, call: ChangeJob) -> JobInfo:
