@@ -164,7 +164,8 @@ class NodeConfig:
         """All that a replica of this group may have stored."""
         history = self.history(group)
         damaged = sorted(history.parent.glob(f"{history.name}.damaged*"))
-        return [self.founding(group), self.log(group), history, *damaged, self.anchor(group)]
+        set_aside = sorted(history.parent.glob(f"{history.name}.differed-*"))
+        return [self.founding(group), self.log(group), history, *damaged, *set_aside, self.anchor(group)]
 
     def allow_founding(self, group: int, members: Sequence[str]) -> None:
         """Write the one-use file that lets this node's replica start that group from nothing."""
