@@ -28,7 +28,7 @@ class Peers:
     def __init__(self, shard, me):
         self._shard = shard
         self.names = [name for name in shard.nodes if name != me]
-        self.is_alone, self.leader = not self.names, None
+        self.is_alone, self.leader, self.starting = not self.names, None, []
 
     async def ask(self, node, call):
         peer = self._shard.up.get(node)

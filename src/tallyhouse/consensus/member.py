@@ -328,6 +328,8 @@ class Member:
             return self._writer.error
         if self._machine.astray_at:
             return "waiting for the state of a replica that can apply the log"
+        if self._leader and self._machine.is_held_back:
+            return "comparing its state with the other replicas' after an upgrade; start any that is down"
         if not self._is_voting():
             return f"catching up from {leader} before it votes"
         return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""

@@ -56,6 +56,12 @@ class StoredShard(Shard):
 
     def review_log(self, stored: Stored) -> None:
         entries = [entry.data for entry in stored.entries if entry.data is not None]
+        if regrouping.is_due(entries):
+            log.warning(
+                "checking %d entries that an earlier release logged; the replica answers nothing until "
+                "that is done, which can take a few minutes",
+                len(entries),
+            )
         self.review = regrouping.review(stored.snapshot.data if stored.snapshot else None, entries)
 
     @contextmanager

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import math
 import random
 import time
 from collections.abc import Callable
@@ -112,7 +111,7 @@ class ShardApp(App):
             lambda name: self._routes.is_gone(name),
             thread_time,
             config.name,
-            self._silent_s,
+            peers.silent_s,
             is_starved=lambda: replica.host.stalls.is_starved,
             wall_time=time.time,
             on_error=RoundErrors().note,
@@ -492,10 +491,6 @@ class ShardApp(App):
             if may_stretch or self._follows_a_pressed_leader or not (is_small or self.service.leader):
                 self._strain.measure()
             self._surroundings.stretch = self._strain.stretch if is_small else 1.0
-
-    def _silent_s(self, node: str) -> float:
-        heard = (link.heard for link in self.replica.links if link.greeting.node == node)
-        return monotonic() - max(heard, default=-math.inf)
 
     def _peers(self) -> list[Link]:
         return [link for (group, _), link in self.replica.mesh.links.items() if group == self.replica.group]

@@ -23,7 +23,7 @@ LAST_FORMAT = 6
 AS_IN_MEMORY = Splits(by_value=False)
 MOST_SPLITS = 3  # more than the last entry needed
 MOST_ADDITIONS = 5000  # sets of those, that are tried on one entry
-MOST_WORK_BYTES = 4 << 30  # of snapshots and entries, that all trials may read: about a minute's work
+MOST_WORK_BYTES = 4 << 30  # of snapshots and entries, that all trials may read: a minute or two of work
 TRIAL_BYTES = 16 << 10  # that each counts as besides
 ROUND_BYTES = 64  # that grouping a round counts as
 
@@ -38,11 +38,15 @@ class Review:
         return self.splits.get(short_hash(data)) if self.splits else None
 
 
+def is_due(entries: list[bytes]) -> bool:
+    return bool(entries) and decode_entry(entries[0]).format <= LAST_FORMAT
+
+
 def review(state: bytes | None, entries: list[bytes]) -> Review:
     """Of a snapshot, if there is one, and the entries after it."""
     rehearsal = _Rehearsal(state)
     rehearsal.found.last_format = decode_entry(entries[-1]).format if entries else 0
-    if entries and decode_entry(entries[0]).format <= LAST_FORMAT:
+    if is_due(entries):
         try:
             rehearsal.run(entries)
         except Exception:  # the replay itself will fail there, and say why

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from tallyhouse.cluster.tasks import next_beat
+from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.errors import Unavailable
 from tallyhouse.replica.history.healing import Healer
 from tallyhouse.replica.history.peers import Peers
@@ -86,10 +87,10 @@ class Archive:
         if missing and self._history.lacks_room:
             return "history was damaged, and the disk has no room to copy the rest of it; make room"
         if missing and self.healer.is_stuck:
-            return (
-                f"history lacks {missing} records that no reachable replica has; bring one back, or give "
-                "them up with `tallyhouse recover --accept-data-loss`"
-            )
+            advice = f"bring one back, or if the rest are gone for good, give them up with `{FORCE_COMMAND}`"
+            if starting := self._peers.starting:
+                advice = f"wait for that of node {starting[0]}, which runs, and see its log"
+            return f"history lacks {missing} records that no reachable replica has; {advice}"
         if missing and self._history.damage:
             return f"history was damaged ({self._history.damage}) and is being repaired"
         return misnumbered("the records that it is now given, and is being mended") if self.has_strays else ""

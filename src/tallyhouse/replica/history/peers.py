@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncGenerator
 from time import monotonic
 
@@ -12,6 +13,7 @@ from tallyhouse.wire.transport.link import Link
 
 SILENCE_S = 1.0  # of its link, after which a reader stops waiting for a peer
 HEDGE_S = 0.05
+RUNNING_S = 4.0  # within which a node that runs is heard
 
 
 class Peers:
@@ -34,6 +36,17 @@ class Peers:
     def is_alone(self) -> bool:
         """Whether this replica is its group's only member."""
         return self._replica.host.status().members == [self._replica.config.name]
+
+    @property
+    def starting(self) -> list[str]:
+        """The nodes that run, but whose replicas have yet to answer. One may be reading its disk."""
+        unlinked = (node for node in self.names if not self.link(node))
+        return sorted(node for node in unlinked if self.silent_s(node) < RUNNING_S)
+
+    def silent_s(self, node: str) -> float:
+        """For how long none of its processes has been heard."""
+        heard = (link.heard for link in self._replica.links if link.greeting.node == node)
+        return monotonic() - max(heard, default=-math.inf)
 
     def link(self, node: str | None) -> Link | None:
         return self._replica.mesh.links.get((self._replica.group, node)) if node else None

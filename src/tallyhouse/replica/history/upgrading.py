@@ -21,6 +21,7 @@ LOOK_S = 0.1
 ANSWER_S = 1.0
 ABSENT_S = 60.0  # from the first election, for which a peer is waited for if it could have the best state
 BETTER_S = 70.0  # and for which one with a better state is
+REVIEW_S = 900.0  # from the start. Until then, neither counts while a running node's replica is silent.
 
 
 def lineage_of(shard: Shard) -> Lineage:
@@ -34,10 +35,12 @@ def is_due(shard: Shard) -> bool:
 
 
 async def release_once_chosen(host: Host, shard: Shard, peers: Peers) -> None:
-    elected_at = math.inf
+    elected_at, reviewed_by = math.inf, monotonic() + REVIEW_S
     while shard.machine.migrated_to <= max(FORMATS) and monotonic() < elected_at + BETTER_S:
         await asyncio.sleep(LOOK_S)
         status = host.status()
+        if peers.starting and monotonic() < reviewed_by:  # see rounds/regrouping.py
+            elected_at = math.inf
         if status.leader and status.applied == status.commit:
             elected_at = min(elected_at, monotonic())
             others = await asyncio.gather(*(_ask(peers, node) for node in peers.names))
