@@ -47,14 +47,14 @@ late = "carry"
 """
 
 
-def keep_apart(drill: psutil.Process) -> None:
+def keep_apart(drill: psutil.Process, node_cores: int = NODE_CORES) -> None:
     """Give the nodes the first cores, and the fleet the rest."""
     cores = sorted(os.sched_getaffinity(0))
     for process in drill.children(recursive=True):
         with contextlib.suppress(psutil.Error, ProcessLookupError):
             is_node = process.name().startswith("th-")
             for thread in process.threads():
-                os.sched_setaffinity(thread.id, cores[:NODE_CORES] if is_node else cores[NODE_CORES:])
+                os.sched_setaffinity(thread.id, cores[:node_cores] if is_node else cores[node_cores:])
 
 
 def run_drill(kind: str, jobs: int, folder: Path) -> tuple[str, list[dict[str, str]]]:
