@@ -23,8 +23,7 @@ an empty input. The check of numbering only raised an alarm.
 **Tests.** `tests/sim/system/test_twin.py`, of whose 30 mixed seeds 2 fail on 0.5.0; `tests/rounds/test_regrouping.py`, which forces the order;
 `tests/replica/test_mending.py`; `tests/upgrade/test_spoilt_clusters.py`.
 
-**Limits.** The leader's state is the reference. If a leader's own memory changed and its apply did not fail, its followers would raise the alarm and take that
-state. Checking before they acknowledge would put their apply in every commit's path. A wrong grade that 0.5.0 has already sealed stays sealed.
+**Limits.** The leader's state was the reference, until [a majority was](bug-501-spoilt-leader.md). A wrong grade that 0.5.0 has already sealed stays sealed.
 The rehearsal stops after about a minute's work, and replicas that then differ mend themselves. Its first version tried every split of an entry, and ran out of
 work on a real log of a `map` with waves and an update every 0.7 s. It now builds on the splits that it has found, and tries each distinct grouping once.
 It took 16 to 36 s on such logs, 6 s with an update every 2 s, and 0.2 s with none.
