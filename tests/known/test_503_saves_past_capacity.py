@@ -3,7 +3,7 @@ from tests.known.symptom import known, shows
 from tests.seats.test_saves_and_spend import confirm, sent, ticket
 
 
-@known("every save is sent whole, so a worker can save faster than its link or its shard carries")
+@known("every save is sent whole, so a worker can save faster than its link carries")
 def test_700_large_states_are_each_confirmed_within_a_second_at_30_mb_a_second():
     notebook, now = Notebook(), 0.0
     for number in range(700):

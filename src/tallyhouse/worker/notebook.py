@@ -9,7 +9,8 @@ A note may arrive any number of times, and by any connection:
 Results travel behind saves, so only a **window** of those is on its way: what the cluster has lately been
 confirming in a moment. A save with no answer may still be on a slow link, where a copy would only add to the
 queue. So it is sent again once a **probe** that followed it has been answered, which a gateway does at once.
-That answer frees the window too, so saves go on reaching the gateway while the shard stalls or has no leader.
+That answer frees the window too, so a probe follows each full one. Saves then reach the gateway as fast as
+the link allows, however slow the shard is. The gateway keeps each seat's latest, and outlives the worker.
 """
 
 import itertools
@@ -29,7 +30,6 @@ from tallyhouse.worker.results import NO_WORD, pack_row
 WINDOW_BYTES = 256 << 10, 4 * limits.MIB  # the least and the most
 WINDOW_S = 0.3
 PAGE_BYTES = 128  # that a save counts as, besides its state
-PROBE_S = 0.2  # for which a save has waited for the window, and another for its answer
 KEPT_PROBES = 256
 FRAME_NOTES = 256
 NO_TICKET = bytes(wire.TICKET_BYTES)  # of a probe
@@ -134,9 +134,8 @@ class Notebook:
         if not self._sent:
             return False
         sent_at, asked_at = next(iter(self._sent.values())).at, self._probes[-1][1] if self._probes else -inf
-        if self._unsent and asked_at == self._probed_at:
-            return max(sent_at, next(iter(self._unsent.values())).at) < now - PROBE_S
-        return max(sent_at, asked_at) < now - RESEND_S
+        needs_room = bool(self._unsent) and asked_at == self._probed_at
+        return needs_room or max(sent_at, asked_at) < now - RESEND_S
 
     def _window(self, now: float) -> int:
         while self._confirmed and self._confirmed[0][0] < now - WINDOW_S:
