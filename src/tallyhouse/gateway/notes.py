@@ -67,7 +67,7 @@ class NoteQueue:
                 size = len(blobs[index]) + NOTE_BYTES
                 if self._has_room(job_of(key), size):
                     self._note_hold(new := SeatNote(key, seat, attempt, worker, note))
-                    self._keep((new, tag, size, now))
+                    self._keep((new, tag, size, self._roster.backlog.date(worker, now)))
         _tell(self._roster, self._outbox, refused, now)
         self._review()
 

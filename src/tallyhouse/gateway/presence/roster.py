@@ -11,6 +11,7 @@ import numpy as np
 
 from tallyhouse.config.tokens import team_of
 from tallyhouse.gateway.presence import _scans
+from tallyhouse.gateway.presence.backlog import Backlog
 from tallyhouse.gateway.presence.hellos import kind_of
 from tallyhouse.gateway.seating import _dealing
 from tallyhouse.gateway.seating.benching import Benching
@@ -49,6 +50,7 @@ class Roster:
         self.names = [""] * size  # theirs again, which a new leader is told all at once
         self.kinds: dict[int, Kind] = {}
         self.connection_of: dict[int, int] = {}  # by worker id
+        self.backlog = Backlog(self.connection_of)
         self.zones = [""]
         self.versions: dict[tuple[str, str], Counter[str | None]] = defaultdict(
             Counter
@@ -100,6 +102,7 @@ class Roster:
         workers, hellos = zip(*arrivals.values(), strict=True)
         self.hellos.update(zip(arrivals, hellos, strict=True))
         self.connection_of.update(zip(workers, arrivals, strict=True))
+        self.backlog.workers.difference_update(workers)
         self.worker[connections] = array("Q", workers)
         for connection, hello in zip(arrivals, hellos, strict=True):
             self.names[connection] = hello.name

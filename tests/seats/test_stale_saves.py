@@ -1,0 +1,92 @@
+"""A save that was held up on its way undoes no later one, and a slow shard makes none old."""
+
+import pytest
+
+from tallyhouse import values
+from tallyhouse.worker.notebook import Notebook
+from tests.seats.bench import Bench
+from tests.seats.test_notes import save
+from tests.seats.test_saves_and_spend import confirm, drain, sent, ticket
+
+
+def at_work():
+    bench = Bench(fanout=1, deadline=600, attempts=5)
+    [first] = bench.hire("a", notes=True)
+    bench.submit(key="k")
+    return bench, first
+
+
+def state(bench):
+    [round_] = bench.shards[1].machine.open.values()
+    return values.decode(round_.asked.saved[0].state)
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+@pytest.mark.parametrize("fate", ["moves and drains", "dies"])
+def test_a_thawed_gateway_undoes_no_later_workers_save(fate, has_election):
+    bench, first = at_work()
+    bench.nodes["a"].freeze()
+    save(bench, first, "unread")
+    bench.run(2)
+    if fate == "dies":
+        first.freeze()
+    else:
+        first.connect("c")
+        save(bench, first, "moved")
+        bench.run(0.5)
+        drain(bench, first)
+    [second] = bench.hire("b", notes=True)
+    bench.run(15)
+    save(bench, second, "last")
+    bench.run(1)
+    if has_election:
+        bench.elect()
+    bench.nodes["a"].recover()
+    bench.run(3)
+    assert state(bench) == "last"
+
+
+def test_a_worker_that_comes_back_to_a_thawed_gateway_has_its_saves_kept():
+    bench, first = at_work()
+    bench.nodes["a"].freeze()
+    [second] = bench.hire("b", notes=True)
+    bench.run(15)
+    save(bench, second, "the stand-in's")
+    bench.run(0.5)
+    second.hang_up()
+    bench.nodes["a"].recover()
+    first.connect("a")
+    save(bench, first, "last")
+    bench.run(3)
+    assert state(bench) == "last"
+
+
+def test_a_save_that_the_network_held_undoes_no_later_workers():
+    bench, first = at_work()
+    save(bench, first, "held")
+    node, connection, held = first.node, first.connection, first.core.flush(bench.now)
+    node.lag()
+    first.connect("c")
+    bench.run(0.1)
+    [second] = bench.hire("b", notes=True)
+    drain(bench, first)
+    while not second.tasks:
+        node.unread[connection] = held[:10]  # its heartbeat
+        bench.run(0.1)
+    save(bench, second, "last")
+    bench.run(0.4)
+    node.unread[connection] = held
+    node.recover()
+    bench.run(3)
+    assert state(bench) == "last"
+
+
+def test_700_large_saves_reach_the_gateway_in_a_third_of_a_second_though_none_is_synced():
+    notebook, arrived = Notebook(), 0
+    for number in range(700):
+        notebook.save(ticket(1)[:-2] + number.to_bytes(2), bytes(60_000), 0)
+    for trip in range(17):
+        some = sent(notebook, trip / 50)
+        arrived += sum(note.save is not None for note in some)
+        confirm(notebook, [note for note in some if note.save is None], (trip + 1) / 50)
+    assert arrived == 700
