@@ -11,6 +11,7 @@ import random
 from collections.abc import Callable, Container
 from time import monotonic
 
+from tallyhouse.model.notes import NO_SLOT
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.calls import INTERRUPTED
 from tallyhouse.worker.core import WorkerCore
@@ -21,6 +22,7 @@ from tallyhouse.worker.task import Host, Task
 LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
 BACKOFF_S = 3.0  # the most that is added to the wait of a task that is refused again,
 BACKOFF_SHARE = 1 / 3  # and the most of its spare time
+CROWDED_S = 0.5  # for which a task has waited for a slot to run again in, before its seat may move
 STUCK_S = 2.0  # after a task has ended, when its code is worth a warning
 
 Runners = dict[tuple[str, str | None], Runner]  # by handler and version
@@ -83,13 +85,15 @@ class Slots:
 
     def starting_after(self, moment: float) -> list[Task]:
         left_s = moment - monotonic()
-        return [task for task, timer in self._timers.items() if timer.when() - self._loop.time() > left_s]
+        later = (task for task, timer in self._timers.items() if timer.when() - self._loop.time() > left_s)
+        return [task for task in later if task not in self._waiting]
 
     def _start_later(self, task: Task, wait_s: float) -> None:
         self._timers[task] = self._loop.call_later(wait_s, self._start, task)
 
     def _start(self, task: Task) -> None:
-        self._timers.pop(task, None)
+        if timer := self._timers.pop(task, None):
+            timer.cancel()
         self._core.wake(task)
         if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
             limit_s = task.offer.extra.timeout_ms / 1000  # from now, since a hung call may have its slot
@@ -99,10 +103,21 @@ class Slots:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
         elif len(self._running) >= self._core.hello.slots:
             self._waiting[task] = None
+            if task in self._retries:
+                self._timers[task] = self._loop.call_later(CROWDED_S, self._ask_to_move, task, monotonic())
         else:
             self._running[task] = runner
             task.host = self._host
             runner.start(task, self._finish)
+
+    def _ask_to_move(self, task: Task, since: float) -> None:
+        """Another task has taken the slot that it freed. The shard deals its seat if some worker is idle."""
+        now = monotonic()
+        self._core.rest(task, NO_SLOT, now)
+        self._core.wake(task)
+        self._changed()
+        gap_s = max(CROWDED_S, (now - since) / 4)
+        self._timers[task] = self._loop.call_later(gap_s, self._ask_to_move, task, since)
 
     def _time_out(self, task: Task, limit_s: float, began: float) -> None:
         if task.loading_s and (left_s := began + task.loading_s + limit_s - monotonic()) > 0:
