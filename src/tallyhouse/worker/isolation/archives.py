@@ -27,7 +27,7 @@ _NATIVE_LOOKS = 50  # after which the handler is taken to be in a long native ca
 
 def find() -> list[Any]:
     kinds = (getattr(sys.modules.get(module), name, None) for module, name in _KINDS)
-    return [each for kind in kinds if kind for each in instances(kind) if _is_being_written(each)]
+    return [each for kind in kinds if kind for each in instances(kind) if is_being_written(each)]
 
 
 def close() -> None:
@@ -41,7 +41,7 @@ def close() -> None:
             log.error("an archive that a handler's process kept open could not be closed: %s", error)
 
 
-def _is_being_written(archive: Any) -> bool:
+def is_being_written(archive: Any) -> bool:
     held = vars(archive)
     return bool(
         held.get("mode") != "r" and held.get("fp", 1) and held.get("is_open", 1) and not held.get("closed")

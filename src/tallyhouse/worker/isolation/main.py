@@ -24,6 +24,7 @@ from tallyhouse.worker import redaction
 from tallyhouse.worker.calls import call_plain
 from tallyhouse.worker.hooks import call_hook
 from tallyhouse.worker.isolation import archives, imports, left_behind, logs, messages, randomness
+from tallyhouse.worker.isolation.keeper import Keeper
 from tallyhouse.worker.isolation.messages import Done, KeepsArchive, Leave, Loaded, Run
 from tallyhouse.worker.isolation.open_files import OpenFiles
 from tallyhouse.worker.isolation.parcel import Parcel
@@ -68,6 +69,7 @@ class Process:
         self._files = OpenFiles()
         self._at_work = threading.Event()
         self._rescue: archives.Rescue | None = None
+        self._keeper = Keeper(self._close_archives)
         atexit.register(self._close_files)  # first, so that it runs after the handler's own
         error = self._load(ends)
         self._worker.send(Loaded(redaction.redact(error).encode(errors="replace").decode()))
@@ -133,7 +135,11 @@ class Process:
         self._worker.send(Done(result, resident_pages * mmap.PAGESIZE))
 
     def _guard_archives(self) -> None:
-        if self._files.has_archive and not self._rescue:
+        try:
+            self._keeper.renew(list(self._files.archives))
+        except OSError as error:
+            log.error("a crash would spoil an archive that a handler's process keeps open: %s", error)
+        if self._files.archives and not self._rescue:
             with suppress(RuntimeError):  # the container allows no more threads
                 self._rescue = archives.Rescue(self._requests.fileno(), self._at_work, self._close_files)
                 self._worker.send(KeepsArchive())
@@ -169,8 +175,13 @@ class Process:
         flush_output()
 
     def _close_files(self) -> None:
-        archives.close()
+        archives.close()  # while its errors can be logged
         logging.shutdown()
+        self._close_archives()
+        self._keeper.dismiss()
+
+    def _close_archives(self) -> None:
+        archives.close()
         self._save()
         self._files.close_compressed()
         self._save()

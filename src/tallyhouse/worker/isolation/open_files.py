@@ -19,18 +19,20 @@ class OpenFiles:
     def __init__(self) -> None:
         self._writers: WeakSet[Any] = WeakSet()
         self._positions: WeakKeyDictionary[Any, int] = WeakKeyDictionary()  # when each was last flushed
-        self._count = 0  # of the writers that were open after the last task
+        self._count = 0  # of the writers and archives that were open after the last task
         self._descriptors: list[str] = []
-        self.has_archive = False
+        self.archives: WeakSet[Any] = WeakSet()
 
     def flush(self) -> None:
         """A search is costly, so it is made only if a file may have been opened."""
         descriptors = os.listdir(DESCRIPTORS)
         writers = list(filter(_is_writer, self._writers))
-        if descriptors != self._descriptors or len(writers) < self._count:
+        kept = list(filter(archives.is_being_written, self.archives))
+        if descriptors != self._descriptors or len(writers) + len(kept) < self._count:
             writers = list(filter(_is_writer, instances(_IOBase)))
-            self.has_archive = self.has_archive or bool(archives.find())
-        self._writers, self._count, self._descriptors = WeakSet(writers), len(writers), descriptors
+            kept = archives.find()
+        self._writers, self.archives = WeakSet(writers), WeakSet(kept)
+        self._count, self._descriptors = len(writers) + len(kept), descriptors
         for writer in sorted(writers, key=_is_compressed, reverse=True):  # those write to the others
             with suppress(ValueError):  # another thread has just closed it
                 writer.flush()
