@@ -50,23 +50,24 @@ class Drain:
             if not (self._core.tasks or self._parting or self._owes_notes):
                 break
         self._give_up([task for task in self._core.tasks.values() if not task.row])
-        await self._wait_for_last_notes()
+        await self._wait_for_last_answers()
         self._hand_back(lambda _: True)
 
-    async def _wait_for_last_notes(self) -> None:
-        """An async handler that was cancelled before the drain may be cleaning up too."""
+    async def _wait_for_last_answers(self) -> None:
+        """To results too, which a gateway drops with their worker.
+
+        An async handler that was cancelled before the drain may also be cleaning up.
+        """
         stopped_at = monotonic()
         end_at = max(self._end_at, stopped_at + LEAST_S)
         for runner in self._runners.values():
             runner.dismiss(end_at - stopped_at)
         while (now := monotonic()) < end_at:
             self._hand_back(self._is_settled)
-            is_coming = self._slots.runs_any(self._hub.on_app_loop) or (
-                self._owes_notes and self._core.welcome
-            )
-            if is_coming:
+            is_owed = self._owes_notes or any(task.deadline > now for task in self._core.tasks.values())
+            if self._slots.runs_any(self._hub.on_app_loop) or (is_owed and self._core.welcome):
                 stopped_at = now
-            elif not (self._parting or self._owes_notes) or now > stopped_at + DOUBTFUL_S:
+            elif not (self._parting or is_owed or self._core.tasks) or now > stopped_at + DOUBTFUL_S:
                 break
             await asyncio.sleep(LAST_POLL_S)
         if self._owes_notes:
