@@ -90,3 +90,15 @@ def test_700_large_saves_reach_the_gateway_in_a_third_of_a_second_though_none_is
         arrived += sum(note.save is not None for note in some)
         confirm(notebook, [note for note in some if note.save is None], (trip + 1) / 50)
     assert arrived == 700
+
+
+def test_a_burst_of_saves_waits_for_no_heartbeat_and_finds_the_window_as_the_last_left_it():
+    notebook = Notebook()
+    for now in 0, 0.5:
+        for number in range(200):
+            notebook.save(ticket(number), bytes(60_000), now)
+        assert notebook.is_due
+        confirm(notebook, first := sent(notebook, now), now)
+        while notebook:
+            confirm(notebook, sent(notebook, now), now)
+    assert len(first) > 60

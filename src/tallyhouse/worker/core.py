@@ -241,7 +241,7 @@ class WorkerCore:
             notes.save(note.ticket, note.state, now)
         if note.amounts:
             notes.spend(note.ticket, note.amounts)
-        if note.amounts or self.draining:
+        if note.amounts or self.draining or notes.is_due:
             self._hurry(now)
 
     def rest(self, task: Task, error: bytes, now: float) -> None:

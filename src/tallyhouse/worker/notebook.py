@@ -29,6 +29,7 @@ from tallyhouse.worker.results import NO_WORD, pack_row
 
 WINDOW_BYTES = 256 << 10, 4 * limits.MIB  # the least and the most
 WINDOW_S = 0.3
+LULL_S = 2.0  # between bursts of saves, through which the window keeps its size
 PAGE_BYTES = 128  # that a save counts as, besides its state
 KEPT_PROBES = 256
 FRAME_NOTES = 256
@@ -53,6 +54,7 @@ class Notebook:
     def __init__(self) -> None:
         self.refusals: list[str] = []  # the owner takes them
         self.is_held_back = False  # some note waits for an answer to others
+        self._new_bytes = 0  # of saves, since the last frames
         self._serials = itertools.count(1)
         self._accounts = Accounts(self._serials, self.refusals.append)
         self._owed: dict[bytes, range] = {}  # by ticket, the span of its saves' serials that has no answer
@@ -64,6 +66,11 @@ class Notebook:
 
     def __bool__(self) -> bool:
         return bool(self._owed or self._accounts)
+
+    @property
+    def is_due(self) -> bool:
+        """Whether so much is saved that the link must not stand idle until the next heartbeat."""
+        return self._new_bytes >= WINDOW_BYTES[0] and not self.is_held_back
 
     def last_save(self, ticket: bytes) -> int:
         """Its serial, or 0 if it has been answered."""
@@ -82,6 +89,7 @@ class Notebook:
         self._owed[ticket] = range(self._owed[ticket].start if ticket in self._owed else serial, serial + 1)
         since = self._unsent[ticket].at if ticket in self._unsent else now
         self._unsent[ticket] = _Page(ticket, wire.Note(serial, save=state), since)
+        self._new_bytes += len(state) if since == now else 0
 
     def spend(self, ticket: bytes, amounts: Amounts) -> None:
         self._accounts.spend(ticket, amounts)
@@ -116,7 +124,7 @@ class Notebook:
 
     def take_frames(self, done: int, now: float, is_last: bool = False) -> bytes:
         """The last frames have all that is left, since a gateway keeps a note after its worker has gone."""
-        notes = self._accounts.take(now, is_last)
+        notes, self._new_bytes = self._accounts.take(now, is_last), 0
         on_their_way = sum(page.size for page in self._sent.values() if not page.has_arrived)
         room = inf if is_last else self._window(now) - on_their_way
         while self._unsent and room > 0:
@@ -138,7 +146,8 @@ class Notebook:
         return needs_room or max(sent_at, asked_at) < now - RESEND_S
 
     def _window(self, now: float) -> int:
-        while self._confirmed and self._confirmed[0][0] < now - WINDOW_S:
+        last = self._confirmed[-1][0] if self._confirmed else now
+        while self._confirmed and self._confirmed[0][0] < max(last - WINDOW_S, now - LULL_S):
             self._confirmed.popleft()
         least, most = WINDOW_BYTES
         return min(most, max(least, sum(size for _, size in self._confirmed)))
