@@ -3,6 +3,7 @@
 import pytest
 
 from tallyhouse import values
+from tallyhouse.wire.spans import Spans
 from tallyhouse.worker.notebook import Notebook
 from tests.seats.bench import Bench
 from tests.seats.test_notes import save
@@ -102,3 +103,15 @@ def test_a_burst_of_saves_waits_for_no_heartbeat_and_finds_the_window_as_the_las
         while notebook:
             confirm(notebook, sent(notebook, now), now)
     assert len(first) > 60
+
+
+@pytest.mark.parametrize(("size", "rests"), [(256 << 10, False), (100 << 10, True)])
+def test_a_gateway_does_not_rest_after_a_full_read(size, rests):
+    bench = Bench(fanout=1, deadline=600)
+    [worker] = bench.hire("a", notes=True)
+    bench.submit(8)
+    for task in worker.tasks:
+        save(bench, worker, bytes(60_000), task)
+    gateway = bench.nodes["a"].gateway
+    gateway.receive(Spans.of([(worker.connection, worker.core.flush(bench.now, True)[:size])]), bench.now)
+    assert (gateway.next_step(bench.now) != bench.now) == rests

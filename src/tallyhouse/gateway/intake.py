@@ -37,6 +37,7 @@ from tallyhouse.wire.relay import SENT
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import HELD, NOTE, RETRYING
 
+FULL_READ_BYTES = 224 << 10  # nearly all that one read gives, even once decrypted, so more is waiting
 SMALL_BYTES = 2048  # of frames and values that are taken even with no room: see room.py
 STEP_JOINS = 700  # through relays; passed by at most one link's
 JOINS_PER_S = 15_000  # since the last step, if that is more, so that long steps still get through a crowd
@@ -64,7 +65,7 @@ class Intake:
         self.heard: list[Column] = []  # connections; the owner takes them
         self.hellos: list[Greeting] = []  # of strangers; likewise
         self.has_relayed_news = False  # a relay has changed its verdict on a worker; the owner clears it
-        self.is_mid_frame = False  # the last read of some link ended within a frame; likewise
+        self.is_mid_frame = False  # some link, or worker, has more behind its last read; likewise
         self._roster, self._connections, self._outbox = roster, connections, outbox
         self._relays, self._joins, self._tickets, self._session = relays, joins, tickets, session
         self._greet = greet
@@ -86,6 +87,9 @@ class Intake:
         elapsed_s, self._received = min(now - self._received, LONGEST_STEP_S), now
         crowded, self._joins_left = self.room.is_full, max(STEP_JOINS, int(JOINS_PER_S * elapsed_s))
         self.room.held_bytes += len(reads.data)
+        if len(reads.data) >= FULL_READ_BYTES:
+            _, starts, stops = np.frombuffer(reads.table, "<u4").reshape(-1, 3).T
+            self.is_mid_frame |= bool((stops - starts).max() >= FULL_READ_BYTES)
         self._take_turns(crowded, now)
         between_frames = self._connections.streams.between_frames
         if self._put_off:
