@@ -18,12 +18,20 @@ The first fix also cancelled tasks that had states sooner, to leave time for sen
 **Not chosen.** To let the last arrival at the leader win would let a dead worker's save, held up in a lagging gateway, undo its successor's. So a note has its time at the gateway.
 To have gateways report dropped saves would have changed the worker protocol. The probe is a note that every release already refuses at once.
 
-**What is left.** Code that is still cleaning up when the grace ends cannot be waited for. Saves that are made faster than the link or the shard can carry are still more than a second old. The worker logs both.
-The tester's case makes 84 MB of saves a second, and four shared cores carry about 100. In one run of five there, a tenth of the states were just over its bound of 1.6 s.
-A stalled shard was the first guess at that, and mending stalls did not end it.
+**A kill still lost too much.** With 700 tasks that each saved 60 KB twice a second, 0.6.0 gave states over the tester's 1.6 s in 2 runs of 10. A stalled shard and a lack of CPU were the wrong guesses.
+A gateway keeps each seat's latest save and outlives the worker, so only the way to it matters. Three things held that up, and each was mended in turn, on three crowded cores:
 
-**Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
+| Cause | Fix | The oldest state after it |
+| --- | --- | --- |
+| A full window waited for a commit, or 0.2 s for a probe. | A probe follows each full window. | 1.7 to 2.0 s |
+| A burst waited for a heartbeat, and found the window shrunk. | It goes at once, and the window lasts through 2 s of quiet. | 1.6 s |
+| The gateway read 256 KiB of a worker's bytes, and then rested until its next step. | After a full read it steps again at once, as it does for a relay. | 0.6 s, as with states of 10 bytes |
+
+**What is left.** Code that is still cleaning up when the grace ends cannot be waited for. If the tasks' latest states together take over a second to cross the link, they are older than that.
+No fix can cover that: `save` must not wait, and to make it wait would leave a state no younger. The worker logs both.
+
+**Tests.** `tests/seats/test_saves_and_spend.py`, `tests/seats/test_stale_saves.py` and `tests/worker/test_last_notes.py`.
 
 **Cost.** Shard format 7 and link protocol 7. Older entries apply by the old rule.
 Code that is slow to clean up holds its seat meanwhile. An error or retry that follows a save waits for one commit. A gateway may hold 128 MiB of notes for a shard, where it held 32,
-and a flood of saves now takes more of the shard's disk and CPU. The effect on other work is not measured.
+and a flood of saves now takes more of the shard's disk and CPU. A gateway takes more steps while a worker sends in bulk. The effect on other work is not measured.
