@@ -4,6 +4,7 @@ import os
 import signal
 import tarfile
 import zipfile
+from contextlib import suppress
 
 import psutil
 import pyarrow.ipc
@@ -52,28 +53,34 @@ def writing(profile, kind, ending):
 
 
 def after_two_tasks(gateway):
-    """The process's keeper."""
     gateway.accept()
     (pid,) = {gateway.ask(1, "a")[1], gateway.ask(2, "b")[1]}
-    [keeper] = psutil.Process(pid).children()
-    return keeper
+    assert not psutil.Process(pid).children()
+    return psutil.Process(pid).parent(), pid
+
+
+def is_let_go(launcher):
+    with suppress(psutil.Error):
+        files = (file for each in launcher.children() for file in each.open_files())
+        return not any(file.path.endswith("archive") for file in files)
+    return False
 
 
 @pytest.mark.parametrize("end", ENDS)
 @pytest.mark.parametrize("kind", KINDS)
 def test_it_is_closed_as_the_last_finished_task_left_it(gateway, profile, kind, end):
     with writing(profile, kind, ENDS[end]):
-        keeper = after_two_tasks(gateway)
+        launcher, _ = after_two_tasks(gateway)
         gateway.send(tasks(3, input="last", remaining_ms=1400, expires_ms=1500))
-        eventually(lambda: not keeper.is_running())
+        eventually(lambda: is_let_go(launcher))
         assert KINDS[kind][2](profile.with_name("archive"))[:2] == ["a", "b"]
 
 
 def test_a_kill_between_tasks_loses_nothing(gateway, profile):
     with writing(profile, "tar", "pass"):
-        keeper = after_two_tasks(gateway)
-        os.kill(keeper.ppid(), signal.SIGKILL)
-        eventually(lambda: not keeper.is_running())
+        launcher, pid = after_two_tasks(gateway)
+        os.kill(pid, signal.SIGKILL)
+        eventually(lambda: is_let_go(launcher))
     with tarfile.open(profile.with_name("archive")) as archive:
         assert archive.getnames() == ["a", "b"]
 
@@ -82,8 +89,17 @@ def test_a_kill_between_tasks_loses_nothing(gateway, profile):
 def test_neither_an_archive_that_was_closed_nor_another_file_is_cut_back(gateway, profile, mode, names):
     again = f"z = zipfile.ZipFile(PATH, {mode!r}); z.writestr('new', 'y' * 999); z.close()"
     with writing(profile, "zip", f"archive.close(); {again}; os._exit(1)"):
-        keeper = after_two_tasks(gateway)
+        launcher, _ = after_two_tasks(gateway)
         assert gateway.ask(3, "last")[0] == wire.ERROR
-        eventually(lambda: not keeper.is_running())
+        eventually(lambda: is_let_go(launcher))
     assert zipfile.ZipFile(profile.with_name("archive")).namelist() == names
     assert profile.with_name("archive.log").read_text().split() == ["a", "b", "last"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_one_that_the_crashing_task_had_closed_is_left_alone(gateway, profile, kind):
+    with writing(profile, kind, "archive.close(); os._exit(1)"):
+        launcher, _ = after_two_tasks(gateway)
+        assert gateway.ask(3, "last")[0] == wire.ERROR
+        eventually(lambda: is_let_go(launcher))
+    assert KINDS[kind][2](profile.with_name("archive")) == ["a", "b", "last"]

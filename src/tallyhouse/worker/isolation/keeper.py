@@ -14,11 +14,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from fcntl import F_GETFL, fcntl
 from io import FileIO
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 from tallyhouse.worker.process import DESCRIPTORS, open_descriptors, private
 
-_NATIVE_BEGINNINGS = b"PAR1", b"ARROW1"  # by which their files are known, since their writers do not tell
+_MAGIC = b"PAR1", b"ARROW1"  # with which native writers begin a file, and end it
 _LAST_BYTES = 16
 _CLOSING_S = 10
 
@@ -28,88 +28,98 @@ class _Mark(NamedTuple):
 
     end: int
     last: bytes  # what lay just before that
-    entries: list[Any] | None  # if it is of a kind that can be appended to
+    archive: object  # unless its writer is native
 
 
 class Keeper:
     def __init__(self, close: Callable[[], None]) -> None:
         self._close = close
-        self._kept: tuple[int, FileIO] | None = None  # its pid, and a pipe that ends with this process
+        self._life: FileIO | None = None  # a pipe that ends with this process
 
     def renew(self, archives: list[Any]) -> None:
-        """Once their files are flushed."""
+        """Once their files are flushed. It forks twice, so that the handler finds no child of its process."""
         self.dismiss()
         if not archives or not (marks := _marks(archives)):
             return
         reads, writes = os.pipe()
         with FileIO(reads) as death:
-            life = private(FileIO(writes, "w"))
+            self._life = private(FileIO(writes, "w"))
             if not (pid := os.fork()):
-                self._keep(death, marks)
-        self._kept = pid, life
-        os.setpgid(pid, pid)  # this process's group is killed as it ends
+                try:
+                    _stand_apart(death.fileno(), marks)
+                    if not os.fork() and not death.read(1):
+                        self._mend(marks)
+                finally:
+                    os._exit(0)
+        with suppress(ChildProcessError):  # the handler has its children cleared away
+            os.waitpid(pid, 0)
 
     def dismiss(self) -> None:
-        if self._kept:
-            (pid, life), self._kept = self._kept, None
-            with life, suppress(ProcessLookupError, ChildProcessError):
-                os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
+        if life := self._life:
+            self._life = None
+            with life, suppress(BrokenPipeError):
+                life.write(b".")
 
-    def _keep(self, death: FileIO, marks: dict[int, _Mark]) -> NoReturn:
-        try:
-            gc.disable()  # no finalizer may run twice
-            signal.pthread_sigmask(signal.SIG_SETMASK, signal.valid_signals() - {signal.SIGALRM})
-            signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            nothing = os.open(os.devnull, os.O_RDWR)
-            for number in open_descriptors() - {nothing, death.fileno(), *marks}:
-                os.dup2(nothing, number)
-            death.read()
-            for number, mark in marks.items():
-                if _is_torn(number, mark):
-                    os.ftruncate(number, os.lseek(number, mark.end, os.SEEK_SET))
-                else:
-                    os.dup2(nothing, number)
-            signal.alarm(_CLOSING_S)  # another thread may have held a lock at the fork
-            self._close()
-        finally:
-            os._exit(0)
+    def _mend(self, marks: dict[int, _Mark]) -> None:
+        for number, mark in marks.items():
+            if _is_torn(number, mark):
+                os.ftruncate(number, os.lseek(number, mark.end, os.SEEK_SET))
+            else:
+                _reopen(number, os.devnull, os.O_RDWR)
+        signal.alarm(_CLOSING_S)  # another thread may have held a lock at the fork
+        self._close()
+
+
+def _stand_apart(death: int, marks: dict[int, _Mark]) -> None:
+    """From the process's group, which is killed as it ends, and from its sockets, file locks and offsets."""
+    gc.disable()  # no finalizer may run twice
+    signal.pthread_sigmask(signal.SIG_SETMASK, signal.valid_signals() - {signal.SIGALRM})
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    os.setsid()
+    for number in open_descriptors() - {death, *marks}:
+        _reopen(number, os.devnull, os.O_RDWR)
+    for number in marks:
+        _reopen(number, f"{DESCRIPTORS}/{number}", fcntl(number, F_GETFL) & os.O_ACCMODE)
+
+
+def _reopen(number: int, path: str, flags: int) -> None:
+    os.dup2(new := os.open(path, flags), number)
+    os.close(new)
 
 
 def _marks(archives: list[Any]) -> dict[int, _Mark]:
     """By descriptor."""
-    entries: dict[int, list[Any]] = {}
+    known: dict[int, object] = {}
     for archive in archives:
-        with suppress(AttributeError, OSError, ValueError):  # it is native, or in memory
+        with suppress(AttributeError, OSError, ValueError):  # it is in memory
             if isinstance(archive, zipfile.ZipFile) and archive.fp:
-                entries[archive.fp.fileno()] = archive.filelist
+                known[archive.fp.fileno()] = archive
             elif isinstance(archive, tarfile.TarFile):
                 file: Any = getattr(archive.fileobj, "fileobj", archive.fileobj)  # beneath a stream
-                entries[file.fd if hasattr(file, "fd") else file.fileno()] = vars(archive)["members"]
+                known[file.fd if hasattr(file, "fd") else file.fileno()] = archive
     marks = {}
     for number in open_descriptors():
         with suppress(OSError):  # another thread has closed it
             is_written = stat.S_ISREG(os.fstat(number).st_mode) and fcntl(number, F_GETFL) & os.O_ACCMODE
-            if is_written and (
-                number in entries or _before(number, _LAST_BYTES).startswith(_NATIVE_BEGINNINGS)
-            ):
+            if is_written and (number in known or _before(number, _LAST_BYTES).startswith(_MAGIC)):
                 end = os.lseek(number, 0, os.SEEK_CUR)
-                marks[number] = _Mark(end, _before(number, end), entries.get(number))
+                marks[number] = _Mark(end, _before(number, end), known.get(number))
     return marks
 
 
 def _is_torn(number: int, mark: _Mark) -> bool:
-    """Not if the last task began the file anew, or closed it, after which others may have added to it."""
+    """Not if the last task closed the file, or began it anew."""
     if _before(number, mark.end) != mark.last:
         return False
-    path = f"{DESCRIPTORS}/{number}"
+    path, size = f"{DESCRIPTORS}/{number}", os.fstat(number).st_size
     with suppress(Exception):  # it cannot be read
-        if mark.entries and isinstance(mark.entries[0], zipfile.ZipInfo):
+        if isinstance(mark.archive, zipfile.ZipFile):
             with zipfile.ZipFile(path) as zipped:
-                return not {each.filename for each in mark.entries} <= {*zipped.namelist()}
-        if mark.entries:
+                return not {*mark.archive.namelist()} <= {*zipped.namelist()}
+        if isinstance(mark.archive, tarfile.TarFile):
             with tarfile.open(path) as tarred:
-                return len(tarred.getmembers()) <= len(mark.entries)
+                return len(tarred.getmembers()) <= len(mark.archive.getmembers())
+        return size == mark.end or not _before(number, size).endswith(_MAGIC)
     return True
 
 
