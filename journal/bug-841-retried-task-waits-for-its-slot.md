@@ -10,8 +10,11 @@
 
 **Not chosen.** To keep the slot would break the promise that `Retry` frees it. Plain repeats would have slowed a job whose provider had refused once.
 
-**What is left.** With no idle worker the task waits for a slot, and `task_timeout` counts that wait. A periodic job's seats do not move.
+**What a tester broke,** before it landed. Five such rows made the offer stand, so a call was paid for twice. They no longer count, and a task makes no call within half a second of one.
+
+**What is left.** A slot that comes free between two rows goes to a later input, if one is queued. A seat does not move with `attempts=1`, or in a periodic job. The task then waits, and `task_timeout` counts that.
+To hold a slot for it needs an offer that stands, and a way for the first worker to withdraw it. `tests/known/test_841_retry_behind_a_backlog.py` shows it.
 
 **Test.** `tests/worker/test_crowded_retry.py`.
 
-**Cost.** A node of an earlier release counts such rows as refusals, and may slow the job. A task that gets its slot just as its seat moves is cancelled, so that call is paid for twice. Speed is not measured.
+**Cost.** A node of an earlier release counts such rows as refusals, and may slow the job. A task that has waited over half a second leaves its slot idle for up to half a second. Speed is not measured.

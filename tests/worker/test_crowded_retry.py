@@ -32,22 +32,36 @@ def test_a_task_that_finds_its_slot_taken_keeps_saying_so_and_runs_once_it_is_fr
     assert calls == [1, 2, 1]
 
 
+def say(bench, worker, error):
+    worker.core.rest(worker.tasks[0], error, bench.now)
+    worker.core.wake(worker.tasks[0])
+    bench.run(0.5)
+
+
 def test_its_seat_moves_to_an_idle_worker_and_its_error_is_kept():
     bench = Bench(fanout=1, deadline=600)
     [first] = bench.hire("a")
     bench.submit(key="k")
     [task] = first.tasks
-
-    def say(error):
-        first.core.rest(task, error, bench.now)
-        first.core.wake(task)
-        bench.run(0.5)
-
     for error in b"busy", *[NO_SLOT] * 10:
-        say(error)
+        say(bench, first, error)
     [open_round] = bench.shards[1].leader.rounds.awake.values()
     assert open_round.retry_error == b"busy"
     [second] = bench.hire("b")
     bench.run(1)
-    say(NO_SLOT)
+    say(bench, first, NO_SLOT)
     assert len(second.tasks) == 1 and task.cancelled
+
+
+def test_its_seat_is_on_offer_no_longer_once_it_has_stopped_asking():
+    bench = Bench(fanout=1, deadline=600)
+    [first] = bench.hire("a", slots=1)
+    bench.submit(key="k")
+    [second] = bench.hire("b", slots=1)
+    bench.submit(key="other")
+    for error in b"busy", *[NO_SLOT] * 10:
+        say(bench, first, error)
+    bench.run(0.5)
+    second.answer()
+    bench.run(2)
+    assert len(second.tasks) == 1

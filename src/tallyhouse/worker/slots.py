@@ -23,6 +23,7 @@ LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
 BACKOFF_S = 3.0  # the most that is added to the wait of a task that is refused again,
 BACKOFF_SHARE = 1 / 3  # and the most of its spare time
 CROWDED_S = 0.5  # for which a task has waited for a slot to run again in, before its seat may move
+MOVING_S = 0.5  # after it has asked to, in which it may be recalled, and so makes no call
 STUCK_S = 2.0  # after a task has ended, when its code is worth a warning
 
 Runners = dict[tuple[str, str | None], Runner]  # by handler and version
@@ -53,7 +54,8 @@ class Slots:
         self._complain = complain
         self._running: dict[Task, Runner] = {}
         self._lingering: set[Task] = set()  # running, though the task has ended
-        self._waiting: dict[Task, None] = {}  # for a slot, oldest first
+        self._waiting: dict[Task, float] = {}  # for a slot, oldest first, with when each may start
+        self._reserved: set[Task] = set()  # that have a slot, and wait for that time
         self._retries: dict[Task, int] = {}  # how many each has had
         self._timers: dict[Task, asyncio.TimerHandle] = {}  # of tasks that are to start later
         self._timeouts: dict[Task, asyncio.TimerHandle] = {}
@@ -70,8 +72,10 @@ class Slots:
         """Call this as soon as the core has dropped the task, before the next flush."""
         self._waiting.pop(task, None)
         self._forget(task)
-        if timer := self._timers.pop(task, None):
-            timer.cancel()
+        self._cancel_timer(task)
+        if task in self._reserved:
+            self._reserved.remove(task)
+            self._loop.call_soon(self._fill)
         if runner := self._running.get(task):
             self._linger(task)
             runner.stop(task)
@@ -88,12 +92,17 @@ class Slots:
         later = (task for task, timer in self._timers.items() if timer.when() - self._loop.time() > left_s)
         return [task for task in later if task not in self._waiting]
 
+    def _cancel_timer(self, task: Task) -> None:
+        if timer := self._timers.pop(task, None):
+            timer.cancel()
+
     def _start_later(self, task: Task, wait_s: float) -> None:
+        self._cancel_timer(task)
         self._timers[task] = self._loop.call_later(wait_s, self._start, task)
 
     def _start(self, task: Task) -> None:
-        if timer := self._timers.pop(task, None):
-            timer.cancel()
+        self._cancel_timer(task)
+        self._reserved.discard(task)
         self._core.wake(task)
         if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
             limit_s = task.offer.extra.timeout_ms / 1000  # from now, since a hung call may have its slot
@@ -101,8 +110,8 @@ class Slots:
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
-        elif len(self._running) >= self._core.hello.slots:
-            self._waiting[task] = None
+        elif len(self._running) + len(self._reserved) >= self._core.hello.slots:
+            self._waiting[task] = 0.0
             if task in self._retries:
                 self._timers[task] = self._loop.call_later(CROWDED_S, self._ask_to_move, task, monotonic())
         else:
@@ -113,6 +122,7 @@ class Slots:
     def _ask_to_move(self, task: Task, since: float) -> None:
         """Another task has taken the slot that it freed. The shard deals its seat if some worker is idle."""
         now = monotonic()
+        self._waiting[task] = now + MOVING_S
         self._core.rest(task, NO_SLOT, now)
         self._core.wake(task)
         self._changed()
@@ -147,10 +157,16 @@ class Slots:
             self._retry(task, result)
         else:
             self._answer(task, result)
-        while self._waiting and len(self._running) < self._core.hello.slots:
+        self._fill()
+
+    def _fill(self) -> None:
+        while self._waiting and len(self._running) + len(self._reserved) < self._core.hello.slots:
             oldest = next(iter(self._waiting))
-            del self._waiting[oldest]
-            self._start(oldest)
+            if (wait_s := self._waiting.pop(oldest) - monotonic()) > 0:
+                self._reserved.add(oldest)
+                self._start_later(oldest, wait_s)
+            else:
+                self._start(oldest)
 
     def _retry(self, task: Task, result: Result) -> None:
         after_s, failure = retry_parts(result)

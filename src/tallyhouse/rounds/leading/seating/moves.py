@@ -77,6 +77,13 @@ class Moves:
             state.lately.append(_Refusal(attempt, again, clock))
             self._rounds.touch([key])
 
+    def note_waits(self, open_round: OpenRound, attempt: int, seats: Bitmap, clock: float) -> None:
+        """Their tasks have no slots to run again in. They move too, but their offers never stand."""
+        key = open_round.round.key
+        (self._by_round.get(key) or self._add(key)).refused.setdefault(attempt, Counts([]))
+        self._by_round[key].lately.append(_Refusal(attempt, seats, clock))
+        self._rounds.touch([key])
+
     def follow(
         self, open_round: OpenRound, labels: Labels, offers: Offers | PanelOffers, clock: float
     ) -> Bitmap:

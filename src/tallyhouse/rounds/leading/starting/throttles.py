@@ -8,7 +8,6 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from tallyhouse.model.notes import NO_SLOT
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.rounds.leading.closing.samples import end_of_error
@@ -63,8 +62,7 @@ class Throttles:
             throttle.started(number, job.spec.fanout, clock, is_probe=not is_bad)
 
     def note_retries(self, open_round: OpenRound, seats: Bitmap, error: bytes, clock: float) -> None:
-        if error != NO_SLOT:
-            self._note_trouble(open_round, seats, 0, error, clock)
+        self._note_trouble(open_round, seats, 0, error, clock)
 
     def note_results(self, open_round: OpenRound, new_errors: list[str], clock: float) -> None:
         table, round_ = open_round.seats, open_round.round
