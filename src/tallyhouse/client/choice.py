@@ -1,7 +1,8 @@
 """Which version grades one call of `map`. It is pure.
 
 The shard names the best served version, from the grades in its log. The call keeps to the version of its
-first grade, and until then moves only if that version is no longer served.
+first grade, and until then moves only if that version is no longer served, or had no trial and fails input
+after input while a better one is served.
 
 If several are served and the log shows no grade by the best, only a few **canaries** run. Those that are
 short go to the other versions in turn, and one that grades any of them gets the call.
@@ -28,6 +29,13 @@ class Choice:
         self.again: list[Item] = []
         self._rivals: list[str | None] = []  # the served versions, while there are canaries
         self._held: dict[Item, SealRecord] = {}  # canaries, each with the first version's seal
+        self._untried_shorts: int | None = (
+            None  # if nothing has shown the version to work, and it had no rival
+        )
+
+    @property
+    def is_failing(self) -> bool:
+        return (self._untried_shorts or 0) >= CANARIES
 
     def room(self, running: int) -> int | None:
         """How many more rounds may run, if that is limited."""
@@ -45,16 +53,20 @@ class Choice:
 
     def hear(self, found: Versions) -> bool:
         """Returns whether the version has changed, so that every unfinished input must start again."""
-        if self.is_final or self.version in found.served or (not found.served and self.version != UNDECIDED):
+        acceptable = found.served[:1] if self.is_failing else found.served
+        if self.is_final or self.version in acceptable or (not found.served and self.version != UNDECIDED):
             return False
         before, self.version = self.version, found.served[0] if found.served else found.stored
         self._held, self._rivals = {}, on_trial(found)
+        self._untried_shorts = None if found.is_proven or self._rivals else 0
         return self.version != before
 
     def passes(self, item: Item) -> list[Item]:
         """Call it as each item gets an outcome."""
         if not self._rivals or not isinstance(item.outcome, SealRecord):
             self.is_final |= item.has_grade
+            if self._untried_shorts is not None and item.seal and not item.reused:
+                self._untried_shorts += 1
             self._held.pop(item, None)
             return [item]
         if not self._is_challenged:

@@ -333,7 +333,7 @@ class Mapper:
         if self._choice.version == UNDECIDED and not self._is_out_of_time:
             refusal = taken.lacks_workers or "it has yet to hear which version its workers have"
         has_no_workers = bool(taken.lacks_workers) or self._choice.version == UNDECIDED
-        self._must_choose = has_no_workers and not self._choice.is_final
+        self._must_choose = (has_no_workers or self._choice.is_failing) and not self._choice.is_final
         slowdown = taken.slowdown if taken.submitted > taken.settled else ""
         self._calls.note_wait(refusal or (taken.lacks_workers if self._awaited else "") or slowdown)
         while self._answered and self._answered[0][0] < began - TRANSIT_S:

@@ -159,7 +159,10 @@ class Intake:
 
         others = Counter(await keys.sample_graders(self._archive, job) if call.has_more and not every else ())
         graders = sorted(graders_of(job, rounds), key=merit, reverse=True)
-        await self._await_judges(job, call, graders or [version for version, _ in others.most_common()])
+        known = [version for version, _ in others.most_common()] or self._leader().fleet.awaited(
+            job, until + 1
+        )
+        await self._await_judges(job, call, graders or known)
         graded = {version: (first[version], every[version]) for version in every}
         if served := self._leader().fleet.for_a_run(job, graded, others):
             settled = [asked for asked in rounds if asked.status != "unsealed"]

@@ -200,6 +200,8 @@ class Fleet:
         """Whether an unchosen input must wait to see a version grade the job's open and opening rounds."""
         if not is_unchosen(asked := _bound_version(job, 0)):
             return False
+        if (awaited := self.awaited(job, job.opened + 1, asked)) and self.is_regathering(job, awaited):
+            return True
         if len(live := self._at_floor(job.spec)) < 2:
             return False
         version = self._for_unchosen(job, asked)
@@ -228,6 +230,10 @@ class Fleet:
         return [
             each for each in unchosen.proven(job, asked) if not is_failing or asked == f"{UNCHOSEN}{each}"
         ]
+
+    def awaited(self, job: Job, number: int, asked: str = UNCHOSEN) -> list[str | None]:
+        """Those of `proven` that are worth a short wait, as another version would get the input."""
+        return self.proven(job, number, asked) if self.served(job) else []
 
     def _at_floor(self, spec: JobSpec) -> dict[str | None, int]:
         return {version: n for version, n in self.live_by_version(spec).items() if n >= spec.floor_count}

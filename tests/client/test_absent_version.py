@@ -1,0 +1,40 @@
+"""A run of new keys begins while only a broken version is served."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.client.test_questions import ITEMS, gives, grades, panel, raises, release  # noqa: F401
+
+pytestmark = pytest.mark.slow
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("call", ["map", "enqueue", "resume"])
+def test_it_waits_for_the_last_grades_workers_who_have_just_dropped_out(crew, release, call):
+    job, own = panel(crew, deadline=20), release("r1", gives(1))
+    job.submit(0).result(20)
+    broken = release("r2", raises)
+    if call == "resume":
+        job.pause()
+        own.leave(), broken.leave()
+        job.enqueue(ITEMS)
+        own, broken = release("r1", gives(1)), release("r2", raises)
+        time.sleep(1)  # for the shard to count them
+    calls = {"map": lambda: list(job.map(ITEMS)), "enqueue": lambda: job.enqueue(ITEMS), "resume": job.resume}
+    own.leave()
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(calls[call])
+        time.sleep(0.3)
+        release("r1", gives(1))
+        done.result(30)
+    assert not broken.inputs and grades(job.map(ITEMS, retry=False)) == {("r1", 1): 60}
+
+
+def test_map_moves_to_a_sound_version_that_comes_later(crew, release):
+    job, _ = panel(crew, deadline=20), release("r2", raises)
+    seals = job.map(ITEMS, window=2)
+    assert next(seals).status == "short"
+    release("r1", gives(1))
+    assert grades(list(seals)[-30:]) == {("r1", 1): 30}
