@@ -26,3 +26,17 @@ def test_a_batch_with_such_a_key_waits_for_workers(shared, crew, is_queued):
     rounds = [{"key": str(n), "input": n} for n in range(2)]
     Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name, expect=429)
     assert job.info().submitted == 1
+
+
+@pytest.mark.parametrize("by", ["enqueue", "batch"])
+def test_a_queue_does_not_keep_a_version_that_its_job_drops(shared, client, crew, release, by):
+    job, _ = panel(crew, version="r1", paused=True), release("r2", gives(2))
+    if by == "enqueue":
+        client.job(job.name).enqueue({"k": 0})
+    else:
+        assert (
+            Api(shared)("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=job.name)["version"] == "r1"
+        )
+    job.update(version=None)
+    job.resume()
+    assert grades([job.seal(1, timeout=30)]) == {("r2", 2): 1}

@@ -48,6 +48,7 @@ class Enqueuer:
         self._model, self._caller, self._in_time, self._on_conflict = model, caller, in_time, on_conflict
         self._held: deque[Item] = deque()  # taken, and not yet concluded
         self._found = Versions([model.version], model.version, (), 0)
+        self._follows_job = False  # whose version may be changed or removed while the inputs are queued
         model.is_chosen = model.version == UNDECIDED
 
     def steps(
@@ -69,10 +70,10 @@ class Enqueuer:
                     break
             is_guess = not keys and self._is_in_doubt
             guess = Guess(self._model.job, self._found.submitted)
-            if ahead:
+            if ahead and not self._follows_job:
                 yield self._choose_version(ahead[0])
             for batch in chain(ahead, batches):
-                if batch is not ahead[0] and self._model.version == UNDECIDED:
+                if batch is not ahead[0] and self._model.version == UNDECIDED and not self._follows_job:
                     yield self._follow_shard(ahead[0])
                 if is_guess:
                     yield guess.check(batch, self._model.version, self._in_time())
@@ -148,6 +149,7 @@ class Enqueuer:
         """Rounds wait for no worker that does not exist, so a job that runs must have its floor of them."""
         model, ask, until = self._model, self._in_time, monotonic() + WORKERS_WAIT_S
         info: JobInfo = await ask()(DescribeJob(job=model.job), JobInfo)
+        self._follows_job = model.is_chosen and info.spec.version is not None
         while info.state == "running":
             if not (lack := (await self._caller.submit_many(self._call([]), ask())).lacks_workers):
                 break

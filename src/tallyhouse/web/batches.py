@@ -41,6 +41,9 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
         await insist(x, job, given, *theirs)
     caller, ask, unnamed = x.caller(job), x.shard_of(job), by_version[None]
     probed = await _choose_version(x, job, submits, unnamed) if unnamed else None
+    version = name_of(unnamed[0].version) if unnamed else x.body.version
+    for submit in unnamed if version == job.spec.version else ():
+        submit.version = UNDECIDED  # they follow the job's, which may be removed while they are queued
     answers = probed.taken.answers if probed else []
     rest = submits[len(answers) :]
     try:
@@ -50,7 +53,6 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
             raise
         taken = replace(probed.taken, answers=[Refusal.of(error)] * len(rest))  # a 429 would deny the probes
     rounds = [n if isinstance(n, int) else Problem(n.error, n.message) for n in answers + taken.answers]
-    version = name_of(unnamed[0].version) if unnamed else x.body.version
     if version is None:
         left = [n for n, each in zip(rounds, submits, strict=True) if each.version == UNDECIDED]
         version = name_by_round([n for n in left if isinstance(n, int)])
