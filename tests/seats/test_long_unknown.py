@@ -1,8 +1,11 @@
 """The seats of the dead do not stay unknown past their patience."""
 
+import pytest
+
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import BEAT
-from tests.seats.bench import Bench
+from tests.seats.bench import ABSTAIN, Bench
+from tests.seats.test_retry_moves import refuse
 from tests.seats.test_roll_call import outcome
 
 
@@ -47,3 +50,29 @@ def test_a_round_under_its_floor_seals_once_its_silent_seat_has_no_attempt_left(
     dead.freeze()
     bench.run(3.5)
     assert outcome(bench) == [("short", {"fresh": 1, "silent": 1})]
+
+
+@pytest.mark.parametrize("elects", ["never", "before", "after"])
+def test_a_seat_with_two_workers_is_awaited_until_both_have_abstained_and_no_longer(elects):
+    bench = Bench(fanout=2, floor=0.5, deadline=30, patience=8)
+    first, other = bench.hire("aa", value=ABSTAIN)
+    other.value = 1
+    bench.submit()
+    [second] = bench.hire("b", value=ABSTAIN)
+    refuse(bench, first)
+    bench.nodes["b"].lag()  # so that the first is not recalled
+    refuse(bench, first)
+    bench.nodes["b"].kill()
+    if elects == "before":
+        bench.elect()
+    first.answer()
+    bench.run(0.6)
+    assert bench.labels() == {"running": 1, "unknown": 1}
+    second.connect("c")
+    second.answer()
+    bench.run(0.2)
+    if elects == "after":
+        bench.elect()
+    other.answer()
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 1, "failed": 1})]

@@ -74,6 +74,7 @@ class Attempts:
         )
         self._seats, self._allowed = seats, allowed
         self._numbers = Counts([])  # of the current attempt
+        self.failers = Counts([])  # the workers whose results failed it, which the log has as results
         self._retries = Counts([])  # the earlier attempts that count
         self._offers = Counts([])  # the earlier offers that may have reached a worker, whatever they cost
 
@@ -195,6 +196,12 @@ class Attempts:
         counts = Counts(self._offers.layers.copy())
         counts.add_one(self._latest_offers & (self.sent | ~queued))
         return counts
+
+    def failed_by_all(self, seats: Bitmap) -> Bitmap:
+        """Those of these seats that no worker can still have, since each that was offered it has failed."""
+        for count, layer in enumerate(self.offers(0).layers, 1):
+            seats &= ~layer | self.failers.at_least(count, seats)
+        return seats
 
     @property
     def _latest_offers(self) -> Bitmap:

@@ -124,6 +124,9 @@ class SeatTable:
         waits.inherit(orphans, gone, logged, reserved, clock)
         waits.share(attempts.redealt & ~unpack(log.unshared))
         waits.prolong(orphans & attempts.redealt, clock)  # the log has no wait for their earlier workers
+        if done := self.failed and attempts.failed_by_all(self.failed & attempts.redealt):
+            waits.shared &= ~done
+            self._end(done)
 
     def widen(self, fanout: int) -> None:
         """For another wave."""
@@ -139,6 +142,8 @@ class SeatTable:
             self.attempts.hand_back(seats)
         elif outcome <= LAST_FAILURE:
             self.attempts.fail(seats)
+            if shared := seats & self.waits.shared:
+                self.waits.shared &= ~self.attempts.failed_by_all(shared)
             self._end(seats)
 
     def _record(self, outcome: int, seats: Bitmap) -> None:
@@ -151,6 +156,7 @@ class SeatTable:
                 self.refused_for_size |= moved
             self.failures[outcome] = self.failures.get(outcome, 0) | seats & ~self.failed | moved
             self.failed |= seats
+            self.attempts.failers.add_one(seats)
             self.failure_count += seats.bit_count()
             if outcome in FINAL_FAILURES:
                 self.failed_for_good |= seats
