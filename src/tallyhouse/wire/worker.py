@@ -27,10 +27,13 @@ OUTCOMES = 19  # 16 bytes each: the first twelve of a ticket, then a model.outco
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
 NOTED = 22  # msgpack list of notes' serials, each with why it was refused, or else empty text
+READ = 23  # READ_BODY, after a connection's first bytes and then each READ_BYTES. Only in PACED_PROTOCOL.
 
 MOVING = b"\x01"
 RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come since, modulo 65,536
+READ_BODY = struct.Struct("<Qq")  # the bytes read since the welcome, and the gateway's clock in microseconds
 
+READ_BYTES = 4096
 FRAME_ROWS = 4096  # in one NUMBERS or VALUES frame
 RETRYING_BYTES = 4000  # at the end of a RETRYING row's blob, that are passed on
 UNANSWERED_ROWS = 32_768  # results of one connection that may await outcomes
@@ -68,6 +71,7 @@ class Hello(Struct, kw_only=True):
     keys: bool = False  # asks for each round's key in its offers
     once: bool = False  # asks for `Offer.once`, and so for keys too
     notes: bool = False  # asks for those and `Offer.extra`, and to send NOTE rows
+    up_to: int = 1  # the newest protocol that it also speaks
 
 
 class Welcome(Struct, kw_only=True):
@@ -79,6 +83,7 @@ class Welcome(Struct, kw_only=True):
     former: dict[str, list[str]] = {}  # by name: addresses of earlier nodes, for which a profile does not win
     notes: bool = False  # the Hello asked, and the node and any relay on the way take NOTE rows
     echoes: bool = False  # the nodes answer a BEAT that comes before the Hello, and keep the connection
+    protocol: int = 1  # of this connection
 
 
 class Reject(Struct, kw_only=True):

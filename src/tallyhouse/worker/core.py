@@ -20,10 +20,11 @@ import msgspec
 from tallyhouse import errors, limits, timers
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
-from tallyhouse.wire.frames import HEADER, Splitter, decode, frame
+from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, Splitter, decode, frame
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
 from tallyhouse.worker.notebook import Notebook
+from tallyhouse.worker.pacer import Pacer
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
 from tallyhouse.worker.task import Task, TaskNote
 
@@ -69,9 +70,9 @@ class WorkerCore:
 
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_is_awaited", "_late",
-        "_move_at", "_on_welcome", "_received", "_resting", "_retrying", "_splitter", "_told", "draining",
-        "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running", "tasks", "wake_at",
-        "welcome",
+        "_move_at", "_on_welcome", "_pacer", "_received", "_resting", "_retrying", "_splitter", "_told",
+        "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running", "tasks",
+        "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -95,6 +96,7 @@ class WorkerCore:
         self.wake_at = self._give_up_at = self._move_at = inf
         self._is_awaited = False  # a relay has said that it has passed the hello on
         self._splitter = Splitter(limits.LINK_FRAME_BYTES)
+        self._pacer: Pacer | None = None
         self._done = self._told = 0  # tasks finished or dropped, and how many of them the gateway knows of
         self._received = 0  # see wire.RECEIVED
         self._controls: list[bytes] = []  # HELD and RELEASED rows
@@ -136,6 +138,10 @@ class WorkerCore:
             self.hangup = error
         if self.welcome is not None:
             self._give_up_at = now + timers.GATEWAY_SILENT_S
+        if self._pacer:
+            self._pacer.note_download(len(data), now)
+            if self._pacer.has_room:
+                self._hurry(now)
         return started, ended
 
     def finish(self, task: Task, result: Result, now: float) -> None:
@@ -176,7 +182,12 @@ class WorkerCore:
         return self.draining or busy >= self._crowded or len(self.tasks) < FEW_TASKS
 
     def flush(self, now: float, is_last: bool = False) -> bytes:
-        """Everything that waits to be sent, or else a heartbeat. Empty until the Welcome.
+        """What to write now, which may end within a frame. Empty until the Welcome."""
+        data = self._frames(now, is_last)
+        return self._pacer.take(data, now, is_last or bool(self.hangup)) if self._pacer else data
+
+    def _frames(self, now: float, is_last: bool) -> bytes:
+        """Everything that waits to be sent, or else a heartbeat.
 
         A row that may send its seat to another worker waits for that seat's save, except in the last flush.
         """
@@ -353,6 +364,8 @@ class WorkerCore:
             self.notes.confirm(decode(_noted, payload), now)
             if self.notes.is_held_back or self._retrying or any(map(results.is_error, self._fresh)):
                 self._hurry(now)
+        elif kind == wire.READ and self._pacer:
+            self._pacer.hear_report(payload, now)
         elif kind == wire.MOVE:
             raise Moved(decode(_names, payload))
         elif kind == wire.REJECT:
@@ -364,6 +377,7 @@ class WorkerCore:
     def _greet(self, welcome: wire.Welcome, now: float) -> None:
         if self.welcome is None:
             self.wake_at = now
+            self._pacer = Pacer(now) if welcome.protocol == PACED_PROTOCOL else None
             self._resume(now)
         self.welcome = welcome
         if self.notes:

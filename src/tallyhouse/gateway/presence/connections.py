@@ -17,10 +17,11 @@ from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.presence.uploads import Uploads
 from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.frames import check_protocol, decode, frame
+from tallyhouse.wire.frames import PACED_PROTOCOL, PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, OLDEST_RELAY_PROTOCOL, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
@@ -56,6 +57,7 @@ class Connections:
     ) -> None:
         self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
         self.inventories = Inventories(roster, self.streams.between_frames)
+        self.uploads = Uploads(roster, relays)
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
         self.unwelcomed = 0  # connections that waited as long as a worker does, while this gateway stalled
@@ -72,7 +74,7 @@ class Connections:
         self._identities: dict[int, bytes] = {}
         self._moved_links: dict[int, float] = {}  # when each was told to move
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
-        self._welcomes = self._welcome_parts(False), self._welcome_parts(True)
+        self._welcomes = functools.cache(self._welcome_parts)
 
     def connect(self, connection: int, now: float) -> None:
         self.streams.open(connection)
@@ -119,6 +121,7 @@ class Connections:
         self._leases.grant(connections)
         self._tickets.seed(connections, self._roster.worker[connections])
         self.inventories.expect(connections, came, now)
+        self.uploads.open(connections)
         self._welcome(list(arrivals), now)
         self.greeted += len(arrivals)
         return connections
@@ -164,7 +167,7 @@ class Connections:
             self._nodes, self._unwelcomed = nodes, list(self._identities)
             for connection in self._relays.hellos:
                 self._welcome_link(connection)
-        self._welcomes = self._welcome_parts(False), self._welcome_parts(True)
+        self._welcomes.cache_clear()
         hellos: dict[int, Hello | LinkHello] = {**self._roster.hellos, **self._relays.hellos}
         refusals = {}
         for token in {hello.token for hello in hellos.values()}:
@@ -303,6 +306,7 @@ class Connections:
             if len(some := connections[have_it]):
                 self._leases.close(some, why, since)
         self.inventories.close(connections)
+        self.uploads.close(connections)
         roster.leave(connections)
         self._outbox.discard(connections)
 
@@ -315,15 +319,17 @@ class Connections:
         hellos, identities = self._roster.hellos, self._identities
         frames = {}
         for connection in connections:
-            (head, middle, tail), identity = self._welcomes[hellos[connection].notes], identities[connection]
+            identity, is_paced = identities[connection], self.uploads.is_paced.item(connection)
+            head, middle, tail = self._welcomes(hellos[connection].notes, is_paced)
             frames[connection] = b"".join((head, identity, middle, identity[:8], tail))
         self._outbox.send(frames, now)
 
-    def _welcome_parts(self, notes: bool) -> tuple[bytes, bytes, bytes]:
+    def _welcome_parts(self, notes: bool, is_paced: bool) -> tuple[bytes, bytes, bytes]:
         """Of its frame: before the identity, between that and the id, and after."""
         blank = b"\xff" * IDENTITY_BYTES
         welcome = Welcome(identity=blank, worker=2**64 - 1, node=self._node, nodes=self._nodes)
         welcome.former, welcome.notes, welcome.echoes = self._former, notes, True
+        welcome.protocol = PACED_PROTOCOL if is_paced else PROTOCOL
         head, rest = frame(WELCOME, encode(welcome)).split(blank, 1)
         middle, tail = rest.split(blank[:8], 1)
         return head, middle, tail
