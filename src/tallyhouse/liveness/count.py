@@ -7,6 +7,7 @@ only **behind** keeps its workers. If the count lacks more than a few of those, 
 A gateway is behind when it has lately come back from a silence, and something on its node is still heard.
 The count is unknown too while a split may be hiding workers: see model/hearsay.py.
 So it is for a moment after an outage, in which workers leave every node, unless as many are heard as before.
+A replica that has restarted does not know how many that is, and waits out the moment.
 """
 
 import math
@@ -129,7 +130,7 @@ class _Merged(NamedTuple):
 
 
 class LiveCount:
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, has_restarted: bool = False) -> None:
         self._rolls = Rolls()
         self._listings: dict[Hashable, Listing] = {}  # by link
         self._merged: _Merged | None = None
@@ -138,8 +139,8 @@ class LiveCount:
         self._rumoured: dict[str, float] = {}  # and since when only others have heard it
         self._ticked = self._began = now
         self._trusted_from = now + SETTLE_S
-        self._usual = 0  # workers on the rolls, when all was last well
-        self._redial_until = -math.inf
+        self._usual = math.inf if has_restarted else 0  # workers on the rolls, when all was last well
+        self._redial_until = now + REDIAL_S if has_restarted else -math.inf
 
     def hear(
         self, link: Hashable, gateway: Gateway, census: LiveWorkers, now: float, opened: float = math.inf

@@ -39,7 +39,7 @@ class CatalogApp(App):
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
         self.service = CatalogService()
-        self._count = LiveCount(monotonic())
+        self._count = LiveCount(monotonic(), not replica.config.founding(replica.group).exists())
         self._opened: dict[Link, float] = {}
         self._chores_s: dict[Link, float] = {}
         self._told: View = self.service.catalog.stored.view

@@ -53,6 +53,10 @@ class Config:
 
     def __init__(self, name, data, view):
         self.name, self.data, self.view = name, data, lambda: view
+        self.started = set()  # the groups whose replicas have run here
+
+    def founding(self, group):
+        return SimpleNamespace(exists=lambda: group not in self.started)
 
     def addresses_of(self, node, view):
         return [self.address_of(node, view)]
@@ -125,6 +129,7 @@ class Node(Machine):
 
     def boot(self, group, service, send, after_step):
         self.apps[group] = after_step.__self__.app
+        self.config.started.add(group)
         if group != CATALOG:
             service.propose = partial(self._propose, self.running["replica", group], service)
             service.lead = partial(self._lead, service.lead)
