@@ -17,9 +17,14 @@ already applied, and these were still on their way.
 in 1 of 38 rounds of the trial, 12 workers did. Now a gateway gives such a worker nothing for 0.25 s, if seats were waiting there when it came.
 Pausing for seats that were dealt after it came slowed ordinary failovers, and seven tests said so.
 
-**Left.** There is no pause while a waiting round is within 2 s of its deadline, since a failover would then make rounds `partial` to save a short task. A leader may also take longer than the pause, or have dealt the seat just as the worker came.
-A worker could instead remember the rounds that it has answered. That adds work to every result, and a forced recovery uses rounds' numbers again, so it was not built.
+**Later still.** There is no pause while a waiting round is within 2 s of its deadline, since a failover would then make rounds `partial` to save a short task. A leader may also take longer than the pause, or have dealt the seat just as the worker came.
+So a worker now remembers its receipts until their rounds' deadlines, and declines a second seat just after a move (`worker/receipts.py`).
+A drill's worker keeps none while it runs natively.
 
-**Tests.** `tests/relay/test_second_seats.py` and `tests/seats/test_returning_answerers.py`. What is left: `tests/known/test_311_moved_to_waiting_seats.py`.
+**Left.** A forced recovery can lose a receipt of a round that stays open, and a worker cannot see that one has happened. To decline then would cost the round a judge, which is worse than a second run.
+So a receipt stands for only 7 s, and in its round's last 2 s. Promise 1 lets a handler run more than once.
+
+**Tests.** `tests/relay/test_second_seats.py`, `tests/seats/test_receipts.py` and `tests/seats/test_returning_answerers.py`. What is left: `tests/known/test_311_moved_to_waiting_seats.py`.
 
 **Cost.** One more hold for each result that a relay brings to a new gateway. Not measured. In a backlog of long rounds, each reconnection idles a worker's free slots for 0.25 s.
+A worker keeps up to 4,096 receipts, and does a little more for each task. Not measured.

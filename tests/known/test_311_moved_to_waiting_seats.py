@@ -1,9 +1,11 @@
 from tests.known.symptom import known, shows
-from tests.seats.test_returning_answerers import tasks_of_a_mover
+from tests.seats.test_receipts import move_after
 
 
-@known("the round has no time to wait for the leader to say that the worker has answered")
-def test_a_worker_that_has_its_receipt_is_not_given_a_seat_of_a_round_that_is_nearly_due():
-    tasks = tasks_of_a_mover(deadline=2)
-    shows(tasks == 2)
-    assert tasks == 1
+@known("the leader's word is late, and the worker cannot tell that no forced recovery has lost its receipt")
+def test_a_worker_with_an_old_receipt_is_not_given_another_seat_by_a_gateway_that_lags():
+    bench, mover, _ = move_after(12, deadline=60)
+    bench.nodes["b"].lag()
+    bench.run(0.5)
+    shows(len(mover.tasks) == 2)
+    assert len(mover.tasks) == 1

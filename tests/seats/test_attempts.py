@@ -11,6 +11,7 @@ from tests.seats.test_moves import waiting_for_one
 
 
 @pytest.mark.parametrize("change", ["election", "sessions"])
+@pytest.mark.usefixtures("forgetful_workers")
 def test_a_seat_that_was_handed_back_given_out_again_and_went_silent_stays_silent(change):
     bench = Bench(floor=0.3, deadline=60, attempts=2)
     [mover], _ = bench.hire("a", work_s=0), bench.hire("c")

@@ -335,6 +335,7 @@ def test_a_seal_does_not_count_a_worker_twice_while_its_old_connection_is_half_o
 
 
 @pytest.mark.parametrize("failovers", [0, 1])
+@pytest.mark.usefixtures("forgetful_workers")
 def test_a_seat_that_was_handed_back_is_not_unoffered_when_its_gateway_is_lost(failovers):
     bench = Bench(fanout=2, floor=1.0)
     [mover] = bench.hire("a")

@@ -16,6 +16,7 @@ def answered_and_moved():
     return bench, mover
 
 
+@pytest.mark.usefixtures("forgetful_workers")
 def test_a_second_seat_that_is_refused_stays_owed_by_the_other_worker_that_holds_it():
     bench = Bench(fanout=2, floor=1.0, patience=0.2)
     [mover], [sleeper] = bench.hire("a"), bench.hire("b")
@@ -82,6 +83,7 @@ def test_a_seat_is_waiting_again_when_a_worker_that_had_answered_makes_way_for_o
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
+@pytest.mark.usefixtures("forgetful_workers")
 def test_a_second_seat_that_is_refused_at_another_gateway_than_offered_it_is_not_unoffered(is_forgotten):
     bench = Bench(fanout=2, floor=1.0, deadline=10)
     [mover] = bench.hire("a", work_s=0)

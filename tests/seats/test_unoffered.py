@@ -7,6 +7,7 @@ from tests.seats.bench import Bench, counts
 
 
 @pytest.mark.parametrize("lag_s", [0, 0.1])
+@pytest.mark.usefixtures("forgetful_workers")
 def test_a_seat_that_a_worker_ran_is_not_called_unoffered(lag_s):
     bench = Bench(fanout=1)
     bench.job(2, fanout=1, deadline=60)

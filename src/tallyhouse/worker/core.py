@@ -18,13 +18,14 @@ from math import inf
 import msgspec
 
 from tallyhouse import errors, limits, timers
-from tallyhouse.model.outcome import Code
+from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, Splitter, decode, frame
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
 from tallyhouse.worker.notebook import Notebook
 from tallyhouse.worker.pacer import Pacer
+from tallyhouse.worker.receipts import Receipts
 from tallyhouse.worker.results import NO_WORD, Result, pack_row
 from tallyhouse.worker.task import Task, TaskNote
 
@@ -70,9 +71,9 @@ class WorkerCore:
 
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_is_awaited", "_late",
-        "_move_at", "_on_welcome", "_pacer", "_received", "_resting", "_retrying", "_splitter", "_told",
-        "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running", "tasks",
-        "wake_at", "welcome",
+        "_move_at", "_on_welcome", "_pacer", "_receipts", "_received", "_resting", "_retrying", "_splitter",
+        "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running",
+        "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
@@ -88,6 +89,7 @@ class WorkerCore:
         self._on_welcome = on_welcome
         self._crowded = hello.slots * 3 // 4
         self._connected = -inf
+        self._receipts = Receipts()
         self._reset()
 
     def _reset(self) -> None:
@@ -309,11 +311,11 @@ class WorkerCore:
         for offer in offers:
             ticket = payload[at : at + 22]
             at += 22
-            key = ticket[:8]
-            if key in tasks or len(tasks) >= room:
+            key, task = ticket[:8], Task(ticket, offer, now + offer.start_ms / 1000)
+            if key in tasks or len(tasks) >= room or self._receipts.cover(task, now):
                 self._decline(ticket, now)
             else:
-                tasks[key] = task = Task(ticket, offer, now + offer.start_ms / 1000)
+                tasks[key] = task
                 started.append(task)
                 self.running += 1
         if self._done != self._told and self.running + self._done - self._told >= self._crowded:
@@ -340,6 +342,8 @@ class WorkerCore:
                     del tasks[key]
                     task.outcome = outcome
                     ended.append(task)
+                    if outcome < FIRST_CODE:
+                        self._receipts.add(task, now)
             elif outcome == _CANCELLED:
                 self.drop(task, outcome)
                 ended.append(task)
@@ -383,6 +387,8 @@ class WorkerCore:
         if self.notes:
             self.notes.resend()
             self._hurry(now)
+        if self.hello.identity:
+            self._receipts.moved_at = now
         self.hello.identity = welcome.identity
         self._on_welcome(welcome)
 
