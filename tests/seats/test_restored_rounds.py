@@ -108,7 +108,7 @@ def test_a_runs_timeout_still_stops_its_own_inputs():
     for key, owner in ("open", b"run"), ("queued", b"run"), ("another's", b"other"):
         call = Submit(job=1, input=values.encode(0), request=key.encode(), key=key, owner=owner)
         old.shards[1].leader.command(CheckedSubmit(call, 0), id)
-    change(old, cancel=True, until=LAST_ROUND, owner=b"run", stop_in=20)
+    change(old, until=LAST_ROUND, owner=b"run", stop_in=20)
     bench = restored(old)
     [(_, owner)] = bench.shards[1].machine.jobs[1].timeouts
     change(bench, cancel=True, until=LAST_ROUND, owner=owner, running=True)
