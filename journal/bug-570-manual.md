@@ -53,7 +53,7 @@ Every change to the manual since 0.5.0 was read for this.
 
 | Sentence | Verdict |
 | --- | --- |
-| seats.md listed a frozen node or relay under what patience cannot cover. | Removed. That is the coordinator's trouble, so it is a bug and no limit. |
+| seats.md listed a frozen node or relay, and later a full link, under what patience cannot cover. | Removed. The first is mended, and the second is a known issue and no limit. |
 | workers.md lists more set-up that a worker cannot see. | It was missed before too, unlisted. It belongs to bug 525. |
 | After a job loses its workers, only 32 inputs start until its patience and 3 s have passed. | The price of bug 524's fix, and a known issue. |
 | A token cannot drive a job above its priority. The queue on disk goes by the fullest replica. `submit` asks about more headers. `task_timeout` leaves out loading. A drain gives up a seat later. A task that moves after `Retry` may run twice. | Each is the fix of a worse bug, whose file has its cost. |
