@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 import pyarrow
+import pyarrow.compute
 import pyarrow.parquet
 from pyarrow import types
 
@@ -73,10 +74,16 @@ def _check_is_one_file(data: bytes, metadata: Any) -> None:
 def _unwrapped(fine: Any, coarse: Any) -> Any:
     """Spark's INT96 times wrap round in nanoseconds after 2262, so such a column is read in microseconds."""
     columns = [
-        ours if ours.cast(theirs.type, safe=False).equals(theirs) else theirs
+        ours if _rounded_down(ours).cast(theirs.type, safe=False).equals(theirs) else theirs
         for ours, theirs in zip(fine.columns, coarse.columns, strict=True)
     ]
     return pyarrow.table(columns, names=fine.column_names)
+
+
+def _rounded_down(column: Any) -> Any:
+    """To microseconds. A cast would round a time before 1970 up."""
+    is_fine = column.type == pyarrow.timestamp("ns")
+    return pyarrow.compute.floor_temporal(column, unit="microsecond") if is_fine else column
 
 
 def _column_values(column: Any) -> Any:
