@@ -7,7 +7,7 @@
 | `enqueue`, `--detach`, a file of over 2 MiB and an HTTP batch regraded a file that had new records on top. | Each chose from its own few first keys. | All take one sample, in `client/versions.py`: the first 16 keys and 1,008 spread over the rest. If none of a partial sample is graded, the job's other grades decide. `enqueue` reads an iterator ahead until it meets a graded key. |
 | `enqueue` and an HTTP batch gave everything to a broken version beside a sound one. | They ran no trial. | They share one: eight probes, and 5 s. |
 | One `enqueue` into a paused job with no workers was split over two versions. | Its inputs were queued as single submits are. | They are queued as unchosen. The leader tries a version on eight at a time, and the first opening under one that has graded binds the rest, on every replica. A trial that the driver cannot finish ends the same way. |
-| A whole HTTP batch was short in a paused or busy job, with `after`, or under a version that was slow to fail. | Its reply had to name a version, so it guessed. | It is queued as unchosen too. The reply names its version by its last round, and later requests may send that name. A null would have let a file's later batches drift to another version. |
+| A whole HTTP batch was short in a paused or busy job, with `after`, or under a version that was slow to fail. | Its reply had to name a version, so it guessed. | It is queued as unchosen too. The reply names its version by its last round, and later requests may send that name. A null would have let a file's later batches drift to another version, as an independent model tester's did once that round was withdrawn. That is now refused. |
 | By reading: a run took a version as proven because it had rounds open. | Unsealed rounds counted as grades. | Only settled grades prove one. |
 
 **What failed.** An independent model tester resumed a job just before its workers connected. Its rounds opened with no version, and each drew its own. They now take one together.

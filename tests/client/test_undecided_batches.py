@@ -50,3 +50,11 @@ def test_its_replys_version_keeps_a_file_to_one(shared, crew, release):
     assert (
         api("POST", ROUNDS, {"key": "0", "input": 0, "version": first["version"]}, job=job.name)["round"] == 1
     )
+
+
+def test_a_withdrawn_round_names_no_version(shared, crew):
+    job = panel(crew, paused=True)
+    job.submit(0, key="k")
+    job.cancel(["k"])
+    assert job.seal(1).cancelled
+    Api(shared)("POST", ROUNDS, {"input": 0, "version": "(as round 1)"}, 409, job=job.name)

@@ -5,6 +5,7 @@ A batch may be answered before the shard has chosen its version. Its reply then 
 
 import re
 
+from tallyhouse.errors import Conflict
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.shapes import NO_VERSION
@@ -29,6 +30,8 @@ async def insist(x: Exchange, job: JobInfo, given: str | None, *calls: Insisting
     if by_round:
         page: Seals = await x.shard_of(job)(Cursor.of([int(by_round[1])]).call(job.id, 1, 0.0), Seals)
         seal = page.seals[0] if page.seals else None
-        version = UNDECIDED if seal is None or seal.cancelled else seal.graded_by
+        if seal and seal.cancelled:
+            raise Conflict(f"round {seal.round} was withdrawn, so it has no version. Name that of a seal")
+        version = UNDECIDED if seal is None else seal.graded_by
     for call in calls:
         call.version, call.is_chosen = version, given == NO_VERSION or bool(by_round)
