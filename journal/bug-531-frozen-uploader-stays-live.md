@@ -23,7 +23,7 @@ A live worker must not suffer when reports are late. So it sends 16 bytes at eac
 
 **Tests.** `tests/liveness/test_uploads.py`.
 
-**Cost.** A value of 1 MB takes three more round trips, and one of 64 KiB one more. A direct worker gets a frame of 24 bytes for each 4 KiB or each read, whichever is more.
+**Cost.** A value of 1 MB takes up to three more round trips on a fast link, and one of 64 KiB one more. A direct worker gets a frame of 24 bytes for each 4 KiB or each read, whichever is more.
 The drills' and the simulator's workers stay on protocol 1, so the cost to a storm is not measured. One run each, on real processes and a busy host:
 
 | Load | Before | After |

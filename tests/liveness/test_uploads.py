@@ -59,8 +59,9 @@ class Delayed:
 
 @pytest.mark.parametrize("rate", [MBIT / 4, MBIT, 2 * MBIT])
 @pytest.mark.parametrize("after_s", [0.01, 0.3, 1.5])
-def test_a_worker_that_freezes_during_an_upload_is_soon_silent(rate, after_s):
-    uploader = Uploader(rate, back_s=0.05)
+@pytest.mark.parametrize("back_s", [0.05, 0.15])
+def test_a_worker_that_freezes_during_an_upload_is_soon_silent(rate, after_s, back_s):
+    uploader = Uploader(rate, back_s)
     assert all(uploader.run(after_s))
     uploader.worker.freeze()
     assert not uploader.run(1.6)[-1]
@@ -90,6 +91,32 @@ def test_one_whose_reports_are_held_up_stays_live():
     uploader = Uploader(100 * MBIT, back_s=1.2)
     assert all(uploader.run(5))
     assert [seal.fresh for seal in uploader.bench.seals] == [1]
+
+
+@pytest.mark.parametrize("back_s", [0.15, 1.0])
+def test_a_distant_or_busy_one_on_a_fast_link_waits_for_only_two_reports(back_s):
+    uploader = Uploader(1000 * MBIT, back_s)
+    uploader.run(2 * back_s + 0.1)
+    assert [seal.fresh for seal in uploader.bench.seals] == [1]
+
+
+def test_one_that_keeps_stalling_writes_a_value_at_once():
+    uploader = Uploader(100 * MBIT)
+    for _ in range(2):
+        uploader.worker.freeze()
+        uploader.run(0.5)
+        uploader.worker.frozen = False
+        uploader.run(TICK_S)
+    assert [seal.fresh for seal in uploader.bench.seals] == [1]
+
+
+def test_but_not_on_a_link_that_it_has_found_slow():
+    uploader = Uploader(MBIT)
+    for _ in range(3):
+        uploader.worker.frozen = False
+        assert uploader.run(0.5)[-1]
+        uploader.worker.freeze()
+        assert not uploader.run(1.6)[-1]
 
 
 def test_a_long_download_ahead_of_the_reports_does_not_stop_an_upload():
