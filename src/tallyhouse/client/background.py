@@ -6,6 +6,7 @@ import contextlib
 import os
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
@@ -16,8 +17,15 @@ from tallyhouse.blocking import running_loop, wait_unless_starving
 from tallyhouse.errors import Invalid
 
 STEP_S = 1.0
+ENDING_S = 0.001  # between looks at whether the loop has ended
 
 T = TypeVar("T")
+
+
+class _Flag:
+    """It has no lock, since gevent may never wake the waiter on one that a thread releases as it ends."""
+
+    is_set = False
 
 
 class Background:
@@ -27,7 +35,7 @@ class Background:
         """`last` runs on the loop before it ends."""
         self._pid = os.getpid()
         self._lock = threading.RLock()  # nothing may be handed to the loop after its stop
-        stopped, ended = asyncio.Event(), concurrent.futures.Future[None]()
+        stopped, ended = asyncio.Event(), _Flag()
         self._loop = _start_loop(stopped, ended, last)
         self._finalize = weakref.finalize(self, _stop, self._pid, self._loop, stopped, ended)
 
@@ -90,7 +98,7 @@ def _result(future: concurrent.futures.Future[T]) -> T:
 
 
 def _start_loop(
-    stopped: asyncio.Event, ended: concurrent.futures.Future[None], last: Callable[[], Awaitable[None]] | None
+    stopped: asyncio.Event, ended: _Flag, last: Callable[[], Awaitable[None]] | None
 ) -> asyncio.AbstractEventLoop:
     """Where gevent has made threads into greenlets, it takes a real one, and a loop that yields to them."""
     made = concurrent.futures.Future[asyncio.AbstractEventLoop]()
@@ -113,7 +121,7 @@ def _start_loop(
                 raise
             made.set_exception(error)
         finally:
-            ended.set_result(None)
+            ended.is_set = True
 
     if is_patched:
         sys.modules[
@@ -125,10 +133,8 @@ def _start_loop(
     return _result(made)
 
 
-def _stop(
-    pid: int, loop: asyncio.AbstractEventLoop, stopped: asyncio.Event, ended: concurrent.futures.Future[None]
-) -> None:
+def _stop(pid: int, loop: asyncio.AbstractEventLoop, stopped: asyncio.Event, ended: _Flag) -> None:
     if os.getpid() == pid:
         loop.call_soon_threadsafe(stopped.set)
-        if running_loop() is not loop:
-            _result(ended)
+        while running_loop() is not loop and not ended.is_set:
+            time.sleep(ENDING_S)
