@@ -23,6 +23,8 @@ A third found that the bound had also kept such a queue from opening. The rule f
 
 Reading that fix showed one more case. It let in every seat of a round that had its floor. So workers that thawed or were added doubled the spend (180 on a budget of 80), and started 58 tasks in a second at `rate=12`. The rule now covers every seat that had no worker, and its share of any later waves.
 
+That tester also found that an election just after the openings let every seat past the budget. A new leader took a seat for dealt unless the log said otherwise. It now needs evidence that it was.
+
 **What was weighed.** Promise 3 says that an input does not wait for workers that do not exist, while a restart looks just like that for a moment. So inputs go on starting, and the bound has an end.
 Putting unstarted rounds back in the queue when workers come would keep both to the letter, but an opening is logged and cannot be undone.
 

@@ -5,6 +5,7 @@ import bisect
 import pytest
 
 from tallyhouse import Lead, Vote
+from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.starting.restarts import RESTART_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
@@ -43,6 +44,21 @@ def test_rounds_that_opened_with_no_worker_stop_at_the_budget(fields, has_electi
     early = sum(len(worker.tasks) for worker in bench.workers)
     bench.shards[1].machine.jobs[1].spent = {"usd": early}
     assert 20 <= early + len(run_paying(bench, 7)) <= 20 + SLOTS
+
+
+@pytest.mark.parametrize("elections", [1, 2])
+def test_they_stop_there_though_no_entry_said_that_their_seats_were_undealt(monkeypatch, elections):
+    bench = Bench(fanout=1, deadline=60, budget={"usd": 20}, version="v1")
+    with monkeypatch.context() as patch:
+        patch.setattr(OpenRounds, "note_unlogged", lambda *_: None)
+        bench.submit(150)
+    for _ in range(elections):
+        bench.elect()
+        bench.run(4)
+    workers = bench.hire("abc", work_s=0.3, slots=2, version="v1")
+    bench.shards[1].machine.jobs[1].spent = {"usd": sum(len(worker.tasks) for worker in workers)}
+    run_paying(bench, 4)
+    assert 20 <= sum(len(worker.tasks) for worker in workers) <= 20 + SLOTS
 
 
 def test_held_rounds_leave_their_slots_to_other_jobs_and_run_once_the_budget_is_raised():

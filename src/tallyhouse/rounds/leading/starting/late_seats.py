@@ -52,11 +52,11 @@ class LateSeats:
         key, table = open_round.round.key, open_round.seats
         spec = self._jobs[job_of(key)].spec
         self._unseen.discard(key)
-        if open_round.admitted is None:  # it was quiet, or another leader started it
-            _admit(open_round, table.queued | table.seats & ~table.attempts.unsent)
-        assert open_round.admitted is not None
         if not (spec.budget or spec.rate):
-            open_round.admitted |= seats
+            _admit(open_round, open_round.admitted | seats)
+            return 0
+        dealt = table.queued | table.attempts.sent | table.attempts.redealt | table.fresh  # by any leader
+        _admit(open_round, open_round.admitted | dealt)
         if held := seats & ~open_round.admitted:
             line = self._lines.setdefault((job_of(key), open_round.need), _Line())
             if key not in line.held:
@@ -81,7 +81,7 @@ class LateSeats:
         """The job's next inputs wait behind held seats, but for missing workers only as in a restart."""
         if not (line.order and (first := self._rounds.awake.get(line.order[0][1]))):
             return False
-        has_floor = _reaches_floor(first, (first.admitted or 0) | line.held[first.round.key])
+        has_floor = _reaches_floor(first, first.admitted | line.held[first.round.key])
         return has_floor or clock < first.round.started + LONGEST_GRACE_S + first.round.spec.patience_s
 
     def _serve(self, job: Job, line: _Line, clock: float) -> None:
@@ -96,7 +96,7 @@ class LateSeats:
                     job, clock
                 ):
                     return
-                _admit(open_round, (open_round.admitted or 0) | seats)
+                _admit(open_round, open_round.admitted | seats)
                 line.let_go[key] = line.let_go.get(key, 0) | seats
                 line.given += wanted
                 unplaced += wanted
