@@ -20,6 +20,7 @@ from tests.sim.system import intervals
 WAY_BACK_S = (
     3.0  # for any live worker. It is the most for a closed connection, and the least after an outage.
 )
+STRANDED_S = WAY_BACK_S  # the least patience for a worker that its gateway or relay has let down
 ELECTION_S = 1.0
 RECONNECT_S = 0.5  # what a worker takes to move, or to replace a broken connection
 NOTICED_S = 0.5  # a shorter freeze or cut of a majority cannot be told from an election
@@ -201,7 +202,8 @@ class Evidence:
         return ends
 
     def _ends(self, cause, shard, patience_s):
-        ends = self._after_hearing(shard, cause.since, patience_s)
+        least_s = STRANDED_S if cause.kind in ("loss", "move") else 0.0
+        ends = self._after_hearing(shard, cause.since, max(patience_s, least_s))
         return (
             min(ends, cause.since + WAY_BACK_S * (1 - self._seen.drift)) if cause.kind == "closed" else ends
         )

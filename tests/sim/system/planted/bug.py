@@ -39,6 +39,7 @@ class Story(NamedTuple):
                 self.setting(),
                 patch.object(Hearing, "all_back", lambda *_: math.inf),
                 patch.object(Sessions, "missing", lambda *_: set()),
+                patch("tests.sim.system.evidence.STRANDED_S", 0.0),
             ):
                 yield
 
