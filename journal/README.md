@@ -444,6 +444,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [401](bug-401-mixed-builds.md) | Two builds under one format number lost seals; with kept values, views on trial, the shard's clock and `explain` |
 | [500](bug-500-restart-deletes-history.md) | Restarts alone deleted confirmed seals and keys |
 | [501](bug-501-replay-differs.md) | A replay differed from the first apply |
+| [501](bug-501-spoilt-leader.md) | Followers took the state of a leader that differed from them |
 | [502](bug-502-expiry-before-the-seal.md) | Seals and inputs expired before anyone could read them |
 | [503](bug-503-saves-lost-or-old.md) | Saved states were lost, or a seat's next worker got an old one |
 | [504](bug-504-spend-lost.md) | Spend was lost, so budgets were passed |
@@ -469,8 +470,9 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [527](bug-527-changing-files.md) | `submit` graded text that no file held, or lost a first record |
 | [528](bug-528-wrong-round.md) | A key or a read gave the wrong round |
 | [529](bug-529-late-work-skips-a-round.md) | Late work skipped the next open round |
+| [530](bug-530-outage-among-the-last-inputs.md) | An outage among a run's last inputs left sound rows short |
 | [530](bug-530-timeout-counted-loading.md) | `task_timeout` counted the loading of a task's process |
-| [531](bug-531-frozen-uploader-stays-live.md) | A frozen worker stays live while its upload arrives |
+| [531](bug-531-frozen-uploader-stays-live.md) | A frozen worker stayed live while its upload arrived |
 | [532](bug-532-capacity-and-dashboard.md) | `capacity()` and the dashboard gave false figures |
 | [532](bug-532-submit-reports.md) | The command line and the client made false reports |
 | [540](bug-540-missed-cancels.md) | A worker that was away never heard of a cancel or a delete |
@@ -485,12 +487,16 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [548](bug-548-spent-blocks.md) | Each spent block of a queue on disk left a row |
 | [549](bug-549-late-results-wait-for-minutes.md) | Under overload, late results had no outcome for minutes |
 | [550](bug-550-generator-in-a-read.md) | An idle async generator cannot be closed once its `map` is left |
+| [550](bug-550-long-replay.md) | A shard with bulk inputs had no leader for seconds after a restart, and needless elections while it drained |
 | [550](bug-550-search-for-garbage.md) | A search for garbage deposed a leader with many open rounds |
+| [550](bug-550-slots-commands-and-the-gil.md) | A worker lacks a slot, a command never grades, or a busy worker leaves the count |
 | [550](bug-550-slow-arrays-over-http.md) | A seal of many small arrays was very slow to read over HTTP |
 | [550](bug-550-splits-and-frozen-streams.md) | A create waits out some splits, and an HTTP stream is silent while its node is frozen |
 | [560](bug-560-deaf-gateway-keeps-seats.md) | Seats stayed `unknown` at a gateway that could not hear |
 | [563](bug-563-rate-passed.md) | A job passed its rate at each election, and after each lull |
 | [564](bug-564-unequal-shares-for-teams.md) | Teams did not get equal shares of their workers |
+| [565](bug-565-waits-that-stay.md) | Work waits beside idle workers (open in six cases) |
+| [570](bug-570-manual.md) | The manual promised less than the brief, or contradicted itself |
 | [701](bug-701-read-error-deletes-body.md) | One read error deleted a replica's sound copy of a large record |
 | [702](bug-702-deleted-segment.md) | A replica could not write for minutes after its log's last file was deleted |
 | [720](bug-720-false-handler-error.md) | A good result was told `handler_error` |
@@ -499,14 +505,14 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [723](bug-723-recovery-gives-up-on-workers.md) | After a forced recovery, live workers lost their seats |
 | [724](bug-724-spent-wave-waits.md) | A wave that had used every worker waited for its deadline |
 | [740](bug-740-command-error-object.md) | A command's error was dropped, and its placeholder value sealed as a score |
-| [741](bug-741-count-after-a-restart.md) | The live count can be too low just after most nodes restart |
+| [741](bug-741-count-after-a-restart.md) | The live count was too low just after most nodes restarted |
 | [760](bug-760-second-drivers-inputs.md) | One driver's Ctrl-C or timeout withdrew inputs that another had submitted too |
 | [761](bug-761-pydantic-models.md) | A pydantic model was silently changed, and differed between runs |
 | [762](bug-762-long-keys.md) | A rerun with long keys failed as too large |
 | [763](bug-763-skimmed-files.md) | The skim of a large file passed what a small one is refused for |
-| [764](bug-764-shuffled-parquet.md) | A shuffled frame, saved as Parquet, is paid for again |
+| [764](bug-764-shuffled-parquet.md) | A shuffled frame, saved as Parquet, was paid for again |
 | [765](bug-765-refused-yet-graded.md) | A submit that raised `Overloaded` was graded anyway |
-| [766](bug-766-partial-beside-poison.md) | At the default patience, a poison input can leave a sound one partial |
+| [766](bug-766-partial-beside-poison.md) | At the default patience, a poison input could leave a sound one partial |
 | [767](bug-767-many-choices.md) | Small rounds with large results deposed leader after leader |
 | [780](bug-780-export-always-refused.md) | An HTTP export within its limit was a 503 every time |
 | [781](bug-781-long-name-with-its-team.md) | An admin could not name a team's job that had a long name |
@@ -516,3 +522,20 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [804](bug-804-node-add-edits-balancer-profile.md) | `node add` turned a load balancer's profile into an ordinary one |
 | [805](bug-805-round-leaves-a-bundle.md) | A gateway's memory grew with small rounds, and a round could get no workers |
 | [806](bug-806-opened-in-a-lookup.md) | A key was graded twice if its round opened during a lookup |
+| [807](bug-807-old-backups-states.md) | An old backup's saved states were dropped or misplaced in silence |
+| [808](bug-808-halted-periodic-job.md) | A halted periodic job never sealed its withdrawn inputs |
+| [809](bug-809-restore-drops-a-timeout.md) | A restore dropped a run's timeout |
+| [810](bug-810-keep-changed-before-the-upgrade.md) | `backup` misses seals that an old release was asked to expire |
+| [820](bug-820-moved-seat-is-lost.md) | A seat left the base beside a worker that had changed gateway twice |
+| [821](bug-821-shared-seat-awaited-in-vain.md) | A seat that both its workers had failed was awaited for the whole patience |
+| [840](bug-840-thawed-node-undoes-a-save.md) | A thawed node rolled a seat's saved state back |
+| [841](bug-841-retried-task-waits-for-its-slot.md) | A task that had raised `Retry` waited behind a later one, and sealed short beside an idle worker |
+| [842](bug-842-cancelled-serve-loses-results.md) | Cancelling `serve()` lost finished results |
+| [860](bug-860-queue-bound-to-a-failing-version.md) | `enqueue` bound its queue to a version that was failing the job |
+| [861](bug-861-run-split-by-a-late-version.md) | An `enqueue` was split when the job's last version came up late |
+| [862](bug-862-misleading-accounts-of-short-rounds.md) | Two accounts of a short round misled |
+| [863](bug-863-queued-keys-taken-for-old-grades.md) | Keys that were queued with no version made a call choose `(none)` |
+| [864](bug-864-ctrl-c-left-a-timeout.md) | Ctrl-C in `submit --timeout` lost the rounds that had started |
+| [865](bug-865-run-given-away-in-a-fault.md) | One frozen node gave a run of new keys to a broken version |
+| [866](bug-866-queue-kept-a-removed-version.md) | Removing a job's version left its queue bound to that version |
+| [900](bug-900-silent-review.md) | An upgrade could pass over a replica that was still checking its log, and advised giving up data |

@@ -21,6 +21,7 @@ None of them failed any of 595 recorded seeds, so the excuses had outlived their
 ## The judges' workload
 
 No workload had `Retry`, waves, or drains that finish their tasks, so the simulator could not find bugs 520 to 522. The `judges` workload and the `roll-outs` mix add them.
+It missed bug 523 because its checker let a short patience run out for a stranded worker, who now gets 3 s.
 These are among its first 150 seeds of each mix, run on the source of 0.5.0:
 
 | Bug | Seeds of `--workload judges` | The finding is about |
@@ -28,6 +29,7 @@ These are among its first 150 seeds of each mix, run on the source of 0.5.0:
 | 520 | 16 and 149, with `--mix roll-outs` | The seats that wait for a worker, after a recall |
 | 521 | 34, and 112 with `--mix roll-outs` | The same, beside spare workers that were not counted |
 | 522 | 71, with `--mix roll-outs` | The seats of the living, after a stand-in abstained |
+| 523 | 11, with `--mix roll-outs` | The same, with a patience of 0.4 s and a relay that was lost |
 
 The checkers allow for two documented things there. A seat that moves after two retries uses no attempt, and a job is throttled once four inputs have had retries.
 
