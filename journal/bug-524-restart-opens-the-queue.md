@@ -30,6 +30,7 @@ Putting unstarted rounds back in the queue when workers come would keep both to 
 
 **What is left.** If the workers stay away for longer, the whole queue starts, as promise 3 asks. Those that the next workers cannot reach by the deadline then seal short. The budget and the rate still hold.
 No fix keeps promise 3: until they return, such workers cannot be told from workers that do not exist, and an input's deadline counts from its start. `tests/known/test_524_long_absences.py` shows it.
+It also shows a periodic job passing its rate, and open rounds' later waves passing a budget. To hold either back would leave open rounds unfinished, which the manual rules out too.
 
 **Tests.** `tests/seats/test_late_seats.py`, and the last three in `tests/seats/test_absent_fleets.py`.
 
