@@ -21,9 +21,12 @@ In both real runs `map` asked again, and nearly every item ended with five judge
 **What failed.** Offering the poison's seats one at a time left 22 to 40 of 1,032. Behind a relay, deaths are seen at once, so seats are offered again before any round is a suspect.
 For a handler that fails on a rate limit, putting off further attempts by 1 to 12 s raised full panels only from 98.4% to 99.2% in the model, and was dropped.
 
-**Still open.** Those two cases, and a round with no worker to spare, which promise 4 closes at its quorum: `tests/known/test_167_failures.py`.
-A partial round that seals before the poison's first is not asked again.
+**A regression, undone.** At a deadline of 5 s the later offer came so near the end that `explain` once did not name the poison. It is now made only if a task and 3 s remain after it,
+so the table's first and last rows no longer hold, and such rounds rely on `map`. That also asks again for a round with seats both retried and unknown.
 
-**Tests.** `tests/seats/test_suspects.py`, `tests/client/test_taken_along.py` and `test_beside_poison.py`.
+**Still open.** Those two cases, and a round with no worker to spare, which promise 4 closes at its quorum: `tests/known/test_167_failures.py`.
+Under about 10 s a sound round can still be partial, and `map` may miss it: `tests/known/test_766_partial_beside_poison.py`.
+
+**Tests.** `tests/seats/test_suspects.py` and `tests/client/test_taken_along.py`.
 
 **Cost.** A sound round that loses all its workers may take 3 s longer. A death wave that leaves one round of a `map` short has the partial ones beside it paid for again.

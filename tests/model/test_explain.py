@@ -58,6 +58,7 @@ def test_the_handler_is_blamed_only_when_every_owed_seat_ran_from_the_start(owed
         ({"silent": 3, "unoffered": 7, "eligible": 3}, "kept dying."),
         ({"failed": 10, "failures": {"handler_error": 10}, "retried": 10}, "kept failing"),
         ({"owed": 10, "unknown": 10, "retried": 10}, "were lost or failed on every seat"),
+        ({"owed": 10, "unknown": 8, "retried": 10}, "were lost or failed on every seat"),
     ],
 )
 def test_an_input_whose_workers_keep_dying_or_failing_is_named_first(fields, told):

@@ -8,7 +8,7 @@ from tallyhouse import values
 from tests.seats.bench import Bench, counts
 
 
-@pytest.mark.parametrize("deadline", [5, 30])
+@pytest.mark.parametrize("deadline", [12, 30])
 def test_sound_inputs_keep_whole_panels_beside_a_poison_one(deadline):
     random, bench = Random(0), Bench(fanout=5, quorum=0.9, deadline=deadline)
     bench.hire("abcabcab", slots=16)

@@ -29,6 +29,7 @@ from collections.abc import Callable
 from tallyhouse.client.items import Item
 from tallyhouse.errors import Cancelled, JobClosed
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import AskAgain
 
 ASKS = 4
@@ -218,8 +219,10 @@ class Retries:
         item.lost_workers |= bool(seal.silent)
 
     def _was_taken_along(self, seal: SealRecord) -> bool:
-        is_beside = bool(self._deadly) or seal.started < self._deadly_until
-        return is_beside and seal.status == "partial" and seal.silent + seal.unknown + seal.retried > 0
+        """A deadly round's last tasks outlive it, and those that it ran beside may seal before it."""
+        is_beside = bool(self._deadly) or seal.started < self._deadly_until + LONGEST_GRACE_S
+        lost_some = seal.silent or seal.unknown or seal.retried or seal.eligible < seal.fanout
+        return seal.status == "partial" and bool((is_beside and lost_some) or (seal.retried and seal.unknown))
 
     def _lost_seats_to_outage(self, item: Item, seal: SealRecord) -> bool:
         """The workers may be back by its seal. A report alone is not enough: a new leader's can be wrong."""

@@ -134,7 +134,7 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
             f"The workers that took {the_input} kept failing{tried}. "
             "Unless other rounds fail too, look at the input."
         )
-    elif seal.unknown == seal.retried == seal.fanout:  # the last to take it were still awaited
+    elif seal.unknown and not seal.fresh and seal.retried == seal.fanout:  # the last were still awaited
         yield (
             f"The workers that took {the_input} were lost or failed on every seat, and the next went quiet. "
             "Unless other rounds lost workers at the same time, try it alone, on a handler with isolate=True."

@@ -2,13 +2,15 @@
 
 If all were offered again at once they would meet on the same workers, and use up their attempts together.
 So a round is a **suspect** once each of its seats has had a worker hang up, with no result, while others
-lived. Its seats are then offered a grace later than the rest, unless that leaves too little time for a task.
+lived. Its seats are then offered a grace later than the rest, unless that leaves too little time for a task
+and for the verdict on its worker, by which the input is named.
 """
 
 from tallyhouse.rounds.leading.hurry import task_s
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import job_of
 
 LEAST_SEATS = 3  # fewer are often all lost by chance
@@ -25,7 +27,7 @@ class Suspects:
             return False
         if table.is_suspect is None:
             table.is_suspect = self._fleet.total(open_round.need).live > 0
-        needed_s = task_s(self._machine.jobs[job_of(round_.key)], round_.spec.deadline)
+        needed_s = task_s(self._machine.jobs[job_of(round_.key)], round_.spec.deadline) + LONGEST_GRACE_S
         until = min(waits.hung_up_at + 2 * waits.grace_s, round_.due - needed_s)
         if not table.is_suspect or clock >= until:
             return False
