@@ -12,7 +12,7 @@ By reading, a version was also favoured for having left the run's keys short. It
 
 **Weighed and dropped.** Binding the queue whenever a grade settles. A paused job's last open round would bind it to workers that are about to be replaced.
 
-**Limit.** Only the leader knows which versions have been failing, so after an election the last grade counts again.
+**Limit.** Only the leader knows which versions have been failing, so after an election the last grade counts again: `tests/known/test_860_failures_forgotten.py`.
 
 **Tests.** `tests/seats/test_failing_version.py`.
 

@@ -8,7 +8,7 @@ from tests.seats.bench import FAIL, Bench
 from tests.seats.test_unchosen import enqueue
 
 
-def test_a_run_passes_over_it():
+def broken_beside_its_fix():
     bench = Bench(fanout=1)
     [old] = bench.hire("a", work_s=0.1, version="old")
     bench.submit()
@@ -18,6 +18,11 @@ def test_a_run_passes_over_it():
     bench.run(15)
     assert [seal.status for seal in bench.seals] == ["complete", "short"]
     bench.hire("a", work_s=0.1, version="new")
+    return bench
+
+
+def test_a_run_passes_over_it():
+    bench = broken_beside_its_fix()
     enqueue(bench, 30)
     bench.run(15)
     assert Counter((seal.status, seal.version) for seal in bench.seals[2:]) == {("complete", "new"): 30}
