@@ -11,7 +11,7 @@
 **What is left.** What was sent in the first minute of such an outage is still given up after half an hour, as the manual says: the shard may have counted it, and forgets that it did.
 A worker keeps at most 10,000 waiting names for a job.
 
-**A false alarm.** Two runs of the half-hour outage never sealed their round. The second kept its log: other clusters on that machine had taken its ports meanwhile. Their refusals ended the worker, as the manual says they do.
+**A false alarm.** Two runs of the half-hour outage never sealed their round. The second kept its log: other clusters on that machine had taken its ports meanwhile. Their refusals ended the worker, as the manual says they do. With ports of their own, three runs on 0.6.0 each counted 1,830 of 1,830.
 
 **Tests.** `tests/seats/test_saves_and_spend.py` and `tests/worker/test_last_notes.py`.
 

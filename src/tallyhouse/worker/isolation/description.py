@@ -86,6 +86,7 @@ class Description(NamedTuple):
     roots: Any  # the shape of the handler and the hooks
     modules: dict[str, Ref]  # in the order of their imports, and then the script
     names: set[str]  # that the handler's code uses
+    lists_subclasses: bool
 
 
 class Describer:
@@ -128,7 +129,7 @@ class Describer:
                 below = map(id, type.__subclasses__(each))
                 node.subclasses = [self._refs[one].number for one in below if one in self._refs]
         modules = {name: self._refs[id(each)] for name, each in self._own.items() if id(each) in self._refs}
-        return Description(self._nodes, shape, modules, self._reach.names)
+        return Description(self._nodes, shape, modules, self._reach.names, self._reach.lists_subclasses)
 
     def _shape(self, value: Any) -> Any:
         kind = type(value)

@@ -140,7 +140,7 @@ class Finder:
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
-        self.around_import: Callable[[], AbstractContextManager[None]] = nullcontext  # the outermost
+        self.around_import: Callable[[str], AbstractContextManager[object]] = nullcontext  # the outermost
         self._under_way: list[str] = []
 
     def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
@@ -156,7 +156,7 @@ class Finder:
             def exec_module(self, module: ModuleType) -> None:
                 finder._under_way.append(fullname)
                 try:
-                    with finder.around_import() if finder._under_way == [fullname] else nullcontext():
+                    with finder.around_import(fullname) if finder._under_way == [fullname] else nullcontext():
                         super().exec_module(module)
                 finally:
                     finder._under_way.remove(fullname)

@@ -5,6 +5,7 @@ names the thing. Otherwise the thing is `left_behind`.
 """
 
 import sys
+import threading
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -43,7 +44,7 @@ class Likeness:
 
     def __init__(self, description: Description, find: pickling.Find, restored: set[int]) -> None:
         self._restored = restored
-        self._nodes, self._roots, modules, self._names = description
+        self._nodes, self._roots, modules, self._names, self._lists_subclasses = description
         self._unseen, self._find = dict(modules), find
         self._candidates: dict[int, tuple[Any, Path]] = {}  # by number: what this process has in its place
         self._taken: set[int] = set()
@@ -60,9 +61,14 @@ class Likeness:
         return self._part(self._roots, roots, path)
 
     @contextmanager
-    def importing(self) -> Iterator[None]:
-        """Around a task's import of a module that the worker has. What that did to others' data is copied."""
-        holders = [each for number, each in self._settled.items() if not self._nodes[number].is_sealed]
+    def importing(self, module: str) -> Iterator[None]:
+        """Around a task's import of a module that the worker has. What that did to others' data is copied.
+
+        So the first import's changes are undone, unless they could be another thread's. A reload's stand.
+        """
+        is_repeat = module in self._unseen and threading.active_count() == 1
+        settled = self._settled.items() if is_repeat else ()
+        holders = [each for number, each in settled if not self._nodes[number].is_sealed]
         before = [(each, anatomy.attributes(each), anatomy.items(each)) for each in holders]
         yield
         for each in before:
@@ -84,7 +90,7 @@ class Likeness:
         finally:
             sys.setrecursionlimit(limit)
         for number in list(self._settled):
-            if self._nodes[number].subclasses and "__subclasses__" in self._names:
+            if self._nodes[number].subclasses and self._lists_subclasses:
                 self._unlist_twins(number)
             if len(self._nodes[number].subclasses) > 1:
                 self._order_subclasses(number)

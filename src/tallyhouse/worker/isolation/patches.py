@@ -5,7 +5,7 @@ import keyword
 import sys
 from abc import ABCMeta
 from collections.abc import Iterator, Mapping
-from functools import partial
+from functools import partial, partialmethod
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -42,16 +42,23 @@ def _patches(own: Mapping[str, ModuleType], reach: Reach) -> Iterator[tuple[str,
     for path, holder in _holders():
         for name, value in dict(vars(holder)).items():
             is_added = holder is builtins and name in reach.names and _is_no_builtin(name, value)
-            is_added |= type(value) is partial and getattr(value.func, "__name__", "") == name
+            is_added |= (
+                type(value) in (partial, partialmethod) and getattr(value.func, "__name__", "") == name
+            )
             # One such as `sys.excepthook` is for the worker alone.
             if (is_added or _is_the_programs(value, homes)) and not name.endswith(("hook", "last_type")):
                 yield f"{path}.{name}", (setattr, holder, name, value)
         for each in registered_with(holder):
             if module_of(each) in homes and id(each) in reach.objects:
                 yield f"{path}.register", (ABCMeta.register, holder, each)
-    for name in reach.names.intersection(modules := sys.modules.copy()) - homes - {"__mp_main__"}:
-        if modules[name] is None or _is_the_programs(modules[name], homes) or pickling.is_stub(modules[name]):
-            yield f"sys.modules.{name}", (_put_module, name, modules[name])
+    for name, module in sys.modules.copy().items():
+        if name in homes or name == "__mp_main__" or reach.names.isdisjoint([name, "exec"]):
+            continue
+        is_stub = pickling.is_stub(module) and (  # libraries make some too
+            name in reach.names or any(_is_the_programs(each, homes) for each in vars(module).values())
+        )
+        if is_stub or module is None or _is_the_programs(module, homes):
+            yield f"sys.modules.{name}", (_put_module, name, module)
 
 
 def _put_module(name: str, module: ModuleType) -> None:

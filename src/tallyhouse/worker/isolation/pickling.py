@@ -339,13 +339,24 @@ def _reduce_heir(value: Any) -> tuple[object, ...] | None:
         return None
     if issubclass(kind, logging.Logger):
         added = vars(value).keys() - vars(logging.root).keys() - {"manager"}
-        return _new_logger, (kind, value.name), {name: vars(value)[name] for name in sorted(added)}
+        return (
+            _new_logger,
+            (kind, value.name),
+            {name: vars(value)[name] for name in sorted(added) if _is_sendable(vars(value)[name], value)},
+        )
     maker = next(each for each in kind.__mro__ if {"__reduce__", "__reduce_ex__"} & vars(each).keys())
     if maker is object or not (_is_pythons(maker) and getattr(value, "__dict__", None)):
         return None
     reduced = value.__reduce_ex__(5)
     is_bare = type(reduced) is tuple and reduced[0] is kind and len(reduced) == 2
     return (*reduced, [vars(value)], None, None, _fill_object) if is_bare else None
+
+
+def _is_sendable(part: object, logger: object) -> bool:
+    """A queue or a listener is for the worker alone, which gets the records."""
+    with suppress(Unsendable):
+        return bool(Pickler({id(logger): "logger"}).pickled(part))
+    return False
 
 
 def _is_pythons(kind: type) -> bool:

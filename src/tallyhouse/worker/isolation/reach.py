@@ -105,7 +105,7 @@ class Reach:
     def __init__(self, roots: Sequence[object], own: dict[str, ModuleType]) -> None:
         self.modules: dict[str, ModuleType] = {}
         self.packages: set[str] = set()  # of every module, class and function that it reaches
-        self.uses_hash = False
+        self.uses_hash = self.lists_subclasses = False
         self.names: set[str] = set()
         self.places: dict[int, Place] = {}
         self.numbers: dict[str, int] = {}  # global variables that might be descriptors
@@ -172,6 +172,7 @@ class Reach:
         space = function.__globals__
         for code in codes_in(function.__code__):
             self.names.update(code.co_names, [each for each in code.co_consts if isinstance(each, str)])
+            self.lists_subclasses |= "__subclasses__" in code.co_names
         loaded = operands(function.__code__, "LOAD_GLOBAL")
         self.uses_hash |= "hash" in loaded and function.__name__ != "__hash__"
         if space is vars(sys.modules["__main__"]):
