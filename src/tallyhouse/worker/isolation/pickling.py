@@ -31,7 +31,7 @@ import cloudpickle
 import msgspec
 import numpy as np
 
-from tallyhouse.worker.isolation import caches, renewal, views
+from tallyhouse.worker.isolation import caches, renewal, structs, views
 from tallyhouse.worker.isolation.renewal import Unsendable
 
 Place = tuple[str, str]  # a module, and a name in it
@@ -207,7 +207,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is CACHED and not is_found_by_name(value):
             return self._reduce_cached(value)
         if kind is type(msgspec.Struct) and not is_found_by_name(value):  # its copy would have no fields
-            return _reduce_struct(value)
+            call, body = structs.take_apart(value)
+            return _new_class, (id(value), *call), (None, body)
         if module_of(kind) == "typing" and (made := _reduce_hint(value)):
             return made
         if issubclass(kind, threading.local):
@@ -413,36 +414,6 @@ def _reduce_local(value: Any) -> tuple[object, ...]:
     named = {key: each for key, each in named.items() if type(key) is str}
     make: Callable[..., object] = type(value)
     return functools.partial(make, **named), args, dict(value.__dict__)
-
-
-def _reduce_struct(kind: Any) -> tuple[object, ...]:
-    """Its types and methods come later, since they may name the class."""
-    fields, config = msgspec.structs.fields(kind), kind.__struct_config__
-    options = {name: getattr(config, name) for name in dir(config) if not name.startswith("_")}
-    options |= {"bases": kind.__bases__, "module": kind.__module__}
-    own = [each for each in fields if each.name in inspect.get_annotations(kind)]
-    options["kw_only"] = any(each.name not in kind.__match_args__ for each in own)
-    body = {
-        name: each
-        for name, each in vars(kind).items()
-        if name not in kind.__struct_fields__ and (not name.startswith("__") or type(each) is FunctionType)
-    }
-    made = [(each.name, each.default, each.default_factory, each.encode_name) for each in own]
-    body |= {"__annotations__": {each.name: each.type for each in own}, "__doc__": kind.__doc__}
-    return (
-        _new_class,
-        (id(kind), _new_struct, (kind.__name__, made, options, "__post_init__" in body)),
-        (None, body),
-    )
-
-
-def _new_struct(name: str, fields: list[Any], options: dict[str, Any], has_post_init: bool) -> type:
-    field: Any = msgspec.field
-    made = [
-        (key, Any, field(default=value, default_factory=make, name=to)) for key, value, make, to in fields
-    ]
-    body = {"__post_init__": lambda self: self.__post_init__()} if has_post_init else {}
-    return msgspec.defstruct(name, made, namespace=body, **options)
 
 
 def is_found_by_name(function: Any) -> bool:
