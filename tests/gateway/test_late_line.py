@@ -25,3 +25,16 @@ def test_old_results_are_sent_though_woken_ones_would_fill_every_report(monkeypa
         queue.settle([np.where(is_old, Code.TOO_OLD, Code.WAIT).astype("<u4").tobytes()])
         answered += is_old.sum()
     assert answered == 30_000
+
+
+def test_a_line_that_has_stood_is_sent_within_seconds_though_reports_are_few(monkeypatch):
+    monkeypatch.setattr(ResultQueue, "_present", lambda self, batch: batch)
+    queue = ResultQueue(Mock(worker=[0]), Mock(), Mock(open={}, answered={}))
+    for second in range(60):
+        late = np.zeros(2000, RESULT)
+        late["key"], late["word"] = round_key(1, 1), second
+        queue.add((late, []))
+        queue.upkeep(True, 0.01, second)
+        rows, _ = queue.take_batch()
+        queue.settle([np.full(len(rows), Code.TOO_OLD, "<u4").tobytes()])
+    assert rows["word"].min() > 59 - 8
