@@ -65,3 +65,12 @@ def test_followers_that_cannot_apply_an_entry_are_no_majority():
         assert story.seal("cat").round == 3
         assert_mended(story)
         assert machine_of(sound) is kept
+
+
+@pytest.mark.parametrize("strain_s", [0.0, 0.4])
+def test_only_a_leader_with_time_to_spare_waits_to_be_confirmed(strain_s):
+    with graded_story() as story:
+        witnesses = story.leader.hosts[1].member._leader.witnesses
+        story.leader.apps[1].service.strain_s = lambda: strain_s
+        story.call(story.submit("cat"))
+        assert story.world.clock.run(1, lambda: witnesses.is_awaited) == (not strain_s)

@@ -8,7 +8,8 @@ after each entry the leader asks its followers to apply it at once, and to give 
 - While a follower differs and there is no such quorum, it waits.
 
 A follower that is slow, or is replaying its log, is part of the majority all the same. So when nobody is
-known to differ, the wait is short, and the leader then goes on unconfirmed.
+known to differ, the wait is short, and the leader then goes on unconfirmed. One that is starved or overloaded
+does not wait at all, since each further step would make its seals later.
 """
 
 import math
@@ -47,7 +48,7 @@ class Witnesses:
             self.is_awaited = True
             if now >= ends_at:
                 self.alarm = f"its replicas' states differ, and it waits for a majority to agree. {ADVICE}"
-        elif now < ends_at:
+        elif now < ends_at and not replication.starved_s:
             near = machine.fed_index - tuning.apply_entries
             prompt = [peer for peer in able if peer.applied >= near and replication.is_live(peer, now)]
             self.is_awaited, self.wake_at = len(prompt) + 1 >= quorum, ends_at
@@ -58,5 +59,5 @@ class Witnesses:
         if self._index != self._machine.fed_index:
             self._index, self._asked_at = self._machine.fed_index, now
             for peer in voters:
-                if not peer.is_reserve:
+                if not (peer.is_reserve or self._replication.starved_s):
                     peer.beat_at = now
