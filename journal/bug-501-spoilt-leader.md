@@ -18,7 +18,7 @@ A replica that an upgrade from 0.5.0 held back has no say, since the best state 
 | Followers check an entry before they acknowledge it | It is in the leader's log all the same, and a later election can commit it. |
 | Always wait for a majority's digest | A follower that replays its log would stop the shard, and promise 7 has it in the majority at once. |
 
-**What is left.** The leader replies from an entry before its result is confirmed, so one entry's replies can be wrong. With followers over 0.1 s behind it goes on unconfirmed, as before.
+**What is left.** The leader replies from an entry before its result is confirmed, so one entry's replies can be wrong. With followers over 0.1 s behind, or while it is starved or overloaded, it goes on unconfirmed, as before.
 A digest cannot show a wrong entry that every replica applies alike, such as a seal combined from a spoilt value. Two replicas that are spoilt alike are now the majority.
 
 **Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`. `tests/known/test_501_leader_that_differs.py` shows the wrong reply.

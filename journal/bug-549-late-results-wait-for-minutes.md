@@ -9,8 +9,22 @@ That was found by reading, and is shown on the queue alone. There may be other c
 
 **Fix.** Once the line has stood for 5 s, woken results go ahead only after as many older ones have been sent as were last woken.
 
-**Not done.** The overload was not run again on real processes, so the time to full service is not known. Late work still goes behind all fresh work.
+**Two more causes** were found once it was run on real processes, with three nodes on one core, where results still waited 60 s.
 
-**Test.** `tests/gateway/test_late_line.py`.
+- Outcomes of retired rounds were read from history one round at a time, and each read waits for a turn of an overloaded loop. Now 48 rounds share a read, and the slowest call took 1.4 s.
+- A report took a sixteenth of the line, and such a gateway sends few. A trace showed lines of 10,000 to 15,000 that never shrank. A line that has stood for 5 s now goes in quarters.
 
-**Cost.** Behind such a line, a woken result may miss the round that woke it, and join a later one.
+`tools/overload.py` checks this on real processes. An outcome is due when its window for late work or the last fault has ended, and may take 10 s more. Other work kept the host's load at 60 to 115 in every run. In each, every result had an outcome.
+
+| Run | Without the last fix | With it |
+| --- | --- | --- |
+| `lasting`: the slowest outcome, past its time | 45.9 s, with one core for the fleet | 8.6 s, with two |
+| `passing`: the same | 6.7 s | 2.1 s |
+| `passing`: full service, after the overload | Not in 17 s, on five cores | 4.8 s, on seven |
+
+So the promise of 5 s is kept with little to spare, and not on cores that others are using: two smaller drills there took 6.1 and 12.5 s, and 0.6.0 took 3.9 s beside the first.
+The second column's build also spares an overloaded leader [the wait for its witnesses](bug-501-spoilt-leader.md).
+
+**Tests.** `tests/gateway/test_late_line.py` and `tests/replica/test_recalls.py`.
+
+**Cost.** Behind such a line, a woken result may miss the round that woke it, and join a later one. Its larger reports add lag, so more starts may be shed.
