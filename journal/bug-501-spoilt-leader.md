@@ -19,9 +19,12 @@ A replica that an upgrade from 0.5.0 held back has no say, since the best state 
 | Always wait for a majority's digest | A follower that replays its log would stop the shard, and promise 7 has it in the majority at once. |
 
 **What is left.** The leader replies from an entry before its result is confirmed, so one entry's replies can be wrong. With followers over 0.1 s behind, or while it is starved or overloaded, it goes on unconfirmed, as before.
-A digest cannot show a wrong entry that every replica applies alike, such as a seal combined from a spoilt value. Two replicas that are spoilt alike are now the majority.
+A digest cannot show a wrong entry that every replica applies alike, such as a seal combined from a spoilt value. Two followers that are spoilt alike are now the majority, so they can swap or lose confirmed inputs,
+where a sound leader used to mend them. Digests cannot tell that from a spoilt leader, which is one fault and not two.
 
-**Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`. `tests/known/test_501_leader_that_differs.py` shows the wrong reply.
+An independent model reviewer of the tests found that a replica which was overruled in an idle shard waited for a snapshot of an entry that never came. It now asks for one of the last.
+
+**Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`. `tests/known/test_501_leader_that_differs.py` shows the wrong reply, and the spoilt majority.
 
 **Cost.** Four fields in link protocol 8, and a round trip and a follower's apply between two entries. In one pair of runs of `storm-small.toml`, side by side on a busy host, replicas took 0.64 cores against 0.56, and the p99 was 1,160 ms against 1,133.
 A shard with one replica down and two that differ now stops.

@@ -83,12 +83,22 @@ def renumber(machine):
 @pytest.mark.parametrize("spoil", [lose_an_input, swap_inputs, change_a_request, renumber])
 @pytest.mark.parametrize("on_leader", [False, True])
 def test_a_replica_that_differs_takes_the_majoritys_state_and_keeps_it_through_a_restart(spoil, on_leader):
+    assert_survives(spoil, lambda story: [story.leader if on_leader else followers(story)[0]])
+
+
+@pytest.mark.parametrize("spoil", [change_a_request, renumber])
+def test_two_followers_that_differ_alike_lose_nothing(spoil):
+    assert_survives(spoil, followers)
+
+
+def assert_survives(spoil, odd_ones):
     with graded_story() as story:
         story.call(ChangeJob(job=1, client=b"c", serial=1, state="paused"))
         assert [story.call(story.submit(key), int) for key in ("cat", "dan")] == [3, 4]
         story.settle()
-        odd, sound = followers(story)
-        spoil(machine_of(story.leader if on_leader else odd))
+        sound = next(node for node in story.nodes if node not in odd_ones(story))
+        for node in odd_ones(story):
+            spoil(machine_of(node))
         story.call(ChangeJob(job=1, client=b"c", serial=2, state="running"))
         story.seal("eve")
         assert_mended(story)

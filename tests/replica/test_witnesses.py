@@ -19,7 +19,7 @@ from tests.replica.test_simulated_shard import REPLICA
 
 
 @pytest.mark.parametrize("on_leader", [False, True])
-def test_an_idle_replica_that_differs_stops_answering_with_no_further_entry(on_leader):
+def test_an_idle_replica_that_differs_stops_answering_and_is_mended_with_no_further_entry(on_leader):
     with graded_story() as story:
         odd = story.leader if on_leader else followers(story)[0]
         with patch("tallyhouse.consensus.transfer.Outgoing.chunks", lambda *_: []):
@@ -29,6 +29,7 @@ def test_an_idle_replica_that_differs_stops_answering_with_no_further_entry(on_l
             assert not any(alarm_of(story, node) for node in story.nodes if node is not odd)
             with pytest.raises(NotLeader, match="differs"):
                 story.ask(odd, ReadSeals(job=1, after=0, limit=1))
+        assert_mended(story)
         assert story.seal("cat").round == 3
         assert_mended(story)
 

@@ -24,7 +24,7 @@ class Machine:
         self.snapshot_wanted = False
         self.saving = False
         self.error = ""
-        self.astray_at = 0  # the entry that the service could not take,
+        self.astray_at = 0  # the entry that the service could not take, or after which it differed,
         self.astray_alarm = ""  # and why
         self.is_held_back = False  # by its owner, from serving as leader
         self.is_witness = True  # its state has a say in which is the majority's
@@ -50,6 +50,7 @@ class Machine:
 
     def overrule(self, whose: str) -> None:
         self._go_astray(error := AstrayError(f"its state differs from {whose}"))
+        self.astray_at = self.applied  # an idle group may log no next entry
         self.service.overrule(error)
 
     def _go_astray(self, error: AstrayError) -> None:
