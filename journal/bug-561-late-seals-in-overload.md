@@ -26,3 +26,4 @@ Any overdue round now goes first in both ways. That was found by reading, after 
 
 No quiet host was to be had. `many-slow-rounds.toml --tls` ran once with the fixes, on seven cores at a load of 100. It skipped 92% of its starts and had 443 late seals, with its fleet lagging by 0.6 s, which voids it.
 `starved.toml --tls` ran only on 0.6.0, and its fleet lagged by 1.8 s.
+At `--scale 0.3`, side by side with 0.6.0, the first skipped 6% on both builds, and had no late seal on either.
