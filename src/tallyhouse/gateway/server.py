@@ -223,7 +223,8 @@ class Server:
             self._stir.set()
         elif isinstance(notice, WorkerCounts):
             if self.core.is_steady(monotonic()):  # or this may have lain unread
-                self.core.hearsay.hear((node, monotonic() - GATEWAY_SILENT_S) for node in notice.nodes)
+                serving = dict.fromkeys(notice.nodes, monotonic() - GATEWAY_SILENT_S)
+                self.core.hear_of(group, serving)
             self.core.rebalancer.balance(notice.nodes)
             self.core.standbys.note_nodes(notice.nodes, monotonic())
 

@@ -21,7 +21,7 @@ from msgspec import Struct
 from tallyhouse.liveness.listing import Gateway, Listing, check_census
 from tallyhouse.liveness.rolls import Groups, Roll, Rolls
 from tallyhouse.liveness.slots import add_detail, add_slots_and_relays, count_matching, count_unseen
-from tallyhouse.model.hearsay import Hearsay, may_have_leader
+from tallyhouse.model.hearsay import LatestWord, may_have_leader
 from tallyhouse.model.view import CATALOG
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.api import CountLive, Live
@@ -134,7 +134,7 @@ class LiveCount:
         self._rolls = Rolls()
         self._listings: dict[Hashable, Listing] = {}  # by link
         self._merged: _Merged | None = None
-        self._hearsay = Hearsay()
+        self._hearsay = LatestWord()
         self._heard_at: dict[str, float] = {}  # by node: its gateways' last census
         self._rumoured: dict[str, float] = {}  # and since when only others have heard it
         self._ticked = self._began = now
@@ -156,7 +156,9 @@ class LiveCount:
         if census.unjudged or listing.moved_on:
             self._note_moves(listing, now)
         self._heard_at[gateway[0]] = now
-        self._hearsay.hear((node, listing.looked - age) for node, age in census.heard_of.items())
+        heard_of = {node: listing.looked - age for node, age in census.heard_of.items()}
+        self._hearsay.revise(gateway, heard_of)
+        self._hearsay.take_back(gateway, self._hearsay.heard_at.keys() - heard_of)
         self._rumoured = {
             node: self._rumoured.get(node, now)
             for node in self._hearsay.heard_at

@@ -23,6 +23,8 @@ class Splits:
     def __init__(self, surroundings: Surroundings) -> None:
         self.missing: list[str] = []
         self.split_at = -math.inf  # when it last may have been
+        self.news_at = -math.inf  # when it last lost a node, or heard a lost one serving. Gateways are told.
+        self._lost: set[str] = set()  # and not heard serving since
         self.hearsay = Hearsay()
         self._surroundings = surroundings
         self._missing_since: dict[str, float] = {}
@@ -54,6 +56,8 @@ class Splits:
                 self._serving.setdefault(node, session.known_at)
         self.missing = [node for node in self._surroundings.members if node not in nodes]
         self._missing_since = {node: self._missing_since.get(node, clock) for node in self.missing}
+        if (lost := self._lost.union(self.missing).difference(self._serving)) != self._lost:
+            self._lost, self.news_at = lost, clock
         silent = {node for node in self.missing if self._surroundings.silent_s(node) > LEAD_SILENT_S}
         groups, own = self._surroundings.groups, self._surroundings.place[0] + 1
         is_heard_of = any(self.hearsay.has_news(node, at, clock) for node, at in self._missing_since.items())
