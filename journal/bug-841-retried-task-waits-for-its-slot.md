@@ -18,3 +18,5 @@ To hold a slot for it needs an offer that stands, and a way for the first worker
 **Test.** `tests/worker/test_crowded_retry.py`.
 
 **Cost.** A node of an earlier release counts such rows as refusals, and may slow the job. A task that has waited over half a second leaves its slot idle for up to half a second. Speed is not measured.
+
+The first fix sent that text in version 1 of the protocol too, where an older node takes it for a refusal. It is now part of version 2, which a worker behind a relay does not speak.

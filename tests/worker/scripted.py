@@ -16,8 +16,10 @@ from tallyhouse.wire.frames import Splitter, frame
 pack = msgspec.msgpack.encode
 
 
-def welcome(nodes=None):
-    return frame(wire.WELCOME, pack(wire.Welcome(identity=b"me", worker=1, node="a", nodes=nodes or {})))
+def welcome(nodes=None, **fields):
+    return frame(
+        wire.WELCOME, pack(wire.Welcome(identity=b"me", worker=1, node="a", nodes=nodes or {}, **fields))
+    )
 
 
 def tasks(

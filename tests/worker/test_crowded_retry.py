@@ -7,7 +7,7 @@ from tallyhouse.model.notes import NO_SLOT
 from tallyhouse.wire import worker as wire
 from tests.seats.bench import Bench
 from tests.worker.hosts import serving
-from tests.worker.scripted import tasks
+from tests.worker.scripted import tasks, welcome
 from tests.worker.test_worker import worker_of
 
 
@@ -23,7 +23,7 @@ def test_a_task_that_finds_its_slot_taken_keeps_saying_so_and_runs_once_it_is_fr
         return 1
 
     with serving(worker_of(gateway, handler, slots=1)):
-        gateway.accept()
+        gateway.accept(welcome(protocol=2))
         gateway.send(tasks(1, 2, remaining_ms=60_000))
         told += [gateway.row() for _ in range(3)]
         results = (row for row in iter(gateway.row, None) if row[1] != wire.RETRYING)

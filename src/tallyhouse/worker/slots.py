@@ -122,10 +122,11 @@ class Slots:
     def _ask_to_move(self, task: Task, since: float) -> None:
         """Another task has taken the slot that it freed. The shard deals its seat if some worker is idle."""
         now = monotonic()
-        self._waiting[task] = now + MOVING_S
-        self._core.rest(task, NO_SLOT, now)
-        self._core.wake(task)
-        self._changed()
+        if self._core.welcome and self._core.welcome.protocol > 1:
+            self._waiting[task] = now + MOVING_S
+            self._core.rest(task, NO_SLOT, now)
+            self._core.wake(task)
+            self._changed()
         gap_s = max(CROWDED_S, (now - since) / 4)
         self._timers[task] = self._loop.call_later(gap_s, self._ask_to_move, task, since)
 
