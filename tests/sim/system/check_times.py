@@ -221,10 +221,11 @@ def _other_reasons_to_wait(seen, plan):
 
 
 def _throttled(seen, plan):
-    """From when tasks of several of its inputs had asked to retry."""
+    """From when tasks of several of its inputs had asked to retry, until it has recovered from the last."""
     rounds = [tasks for (job, _), tasks in seen.assignments.items() if job == plan.id]
     asked = [min((task.rests[0][0] for task in tasks if task.rests), default=math.inf) for tasks in rounds]
-    return [(at, math.inf) for at in sorted(asked)[THROTTLING_INPUTS - 1 :]]
+    last = max((end for tasks in rounds for task in tasks for _, end in task.rests), default=0.0)
+    return [(at, last + RECOVERY_S) for at in sorted(asked)[THROTTLING_INPUTS - 1 :]]
 
 
 def live_count(seen):
