@@ -39,3 +39,5 @@ Small values that each arrive whole give no sign in time either. `tests/known/te
 
 **Cost.** Link protocol 8. A dead machine looks like a frozen relay, so its seats are awaited too, and a round of 2 s that needs them is `partial`.
 In one run each of `storm-small.toml` on a busy host, 1 round of 1,200 was not complete, against none, and p99 was 1,420 ms.
+With `--relay 50`, and its deaths and partition by whole machines, 97.8% were complete, against all, and p99 went from 1,174 to 2,069 ms. Every promise held.
+So `storm-machines.toml` will likely miss its bounds on both, and the other full storms may miss 99.9%. None was run at full size.

@@ -1,32 +1,22 @@
-# Bug 766: at the default patience, a poison input could leave a sound one partial
+# Bug 766: at the default patience, a poison input can leave a sound one partial
 
-**Found by** putting back a check that had been given a shorter patience.
+**Found by** putting back a check that had been given a shorter patience. **It is partly fixed.**
 
-**How it showed.** In a run of 3,000 with a deadline of 5 s, one sound item was `partial`. With longer deadlines, sound items got fewer judges.
+**How it shows.** In a run of 3,000 with a deadline of 5 s, one sound item was `partial`. With longer deadlines, sound items get fewer judges. Their seals are true.
 
-**Cause.** The poison's seats and its victims' were offered again at the same moment, so they met on the same workers until their attempts ran out.
+**Cause.** The poison's seats and its victims' are offered again at the same moment, so they meet on the same workers until their attempts run out.
 `map` asked a partial round again only if it had seen the job lose its floor of workers.
 
-**Fix.** A round whose workers have all hung up, while others lived, is offered up to a grace later: `seating/suspects.py`. `map` also asks again for a partial round that lost workers
-beside one that such losses left short.
+**Fix.** `map` also asks again for a partial round that lost workers beside one that such losses left short, or that has seats both retried and unknown.
+`explain` names the poison though one of its last tasks was still running.
 
-| Sound rounds that lacked a judge | Before | With the first fix alone |
-| --- | --- | --- |
-| On the bench, with a deadline of 5 s | 78 of 1,032 | 0 of 1,548 |
-| On the bench, with 30 s | 50 of 1,548 | 0 of 1,548 |
-| One real run on an overloaded host, with three poison inputs | 164 | 133 |
+**What failed.**
 
-In both real runs `map` asked again, and nearly every item ended with five judges: 1,894 of 1,897 before, and all after.
+- Offering a round whose workers had all hung up 3 s after the others took sound rounds that lacked a judge from 50 of 1,548 to none on the bench, and from 164 to 133 in one real run on an overloaded host.
+  It was undone. An independent model tester showed that one killed host then made a slow, sound input short, which is worse than a thin panel. `tests/seats/test_lost_hosts.py` guards against that.
+- Offering the poison's seats one at a time left 22 to 40 of 1,032, against 78.
+- For a handler that fails on a rate limit, putting off further attempts by up to 12 s raised full panels only from 98.4% to 99.2% in the model.
 
-**What failed.** Offering the poison's seats one at a time left 22 to 40 of 1,032. Behind a relay, deaths are seen at once, so seats are offered again before any round is a suspect.
-For a handler that fails on a rate limit, putting off further attempts by 1 to 12 s raised full panels only from 98.4% to 99.2% in the model, and was dropped.
+**Tests.** `tests/client/test_taken_along.py`. What is left is shown by the two `tests/known/test_766_*.py` and by `test_167_failures.py`.
 
-**A regression, undone.** At a deadline of 5 s the later offer came so near the end that `explain` once did not name the poison. It is now made only if a task and 3 s remain after it,
-so the table's first and last rows no longer hold, and such rounds rely on `map`. That also asks again for a round with seats both retried and unknown.
-
-**Still open.** Those two cases, and a round with no worker to spare, which promise 4 closes at its quorum: `tests/known/test_167_failures.py`.
-Under about 10 s a sound round can still be partial, and `map` may miss it: `tests/known/test_766_partial_beside_poison.py`.
-
-**Tests.** `tests/seats/test_suspects.py` and `tests/client/test_taken_along.py`.
-
-**Cost.** A sound round that loses all its workers may take 3 s longer. A death wave that leaves one round of a `map` short has the partial ones beside it paid for again.
+**Cost.** After a death wave, `map` may pay again for partial rounds.

@@ -14,3 +14,4 @@ def test_a_planted_bug_is_caught_in_its_story(name):
     seed = next(filter(bug.is_caught, range(SEEDS)), None)
     assert seed is not None, f"see how often it is: python -m tests.sim.system.planted {name}"
     assert not bug.story.findings(seed)
+    assert not (bug.story.guarded and bug.story.guarded._replace(check=bug.story.check).findings(seed))

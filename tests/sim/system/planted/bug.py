@@ -23,6 +23,7 @@ class Story(NamedTuple):
     setting: Any = nullcontext  # makes a context that brings bugs out, in which the right code is still right
     excused: str = "$^"  # a pattern for the findings that the setting itself causes
     check: Any = None  # yields findings from what was seen, by a rule that holds only in so narrow a story
+    guarded: Any = None  # the same story, before `unguarded`
 
     def but(self, *faults, **work):
         return self._replace(workload=self.workload._replace(**work), faults=faults or self.faults)
@@ -43,7 +44,7 @@ class Story(NamedTuple):
             ):
                 yield
 
-        return self._replace(setting=setting)
+        return self._replace(setting=setting, guarded=self)
 
     def expecting(self, check):
         return self._replace(check=check)

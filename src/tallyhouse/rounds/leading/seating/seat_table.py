@@ -86,7 +86,6 @@ class SeatTable:
         self.failure_count = 0
         self.waits = Waits(patience)
         self.wants_holders = False  # by name, for roll_call.py
-        self.is_suspect: bool | None = None  # once suspects.py has decided
         self._zones: dict[str, Bitmap] = {}  # as the log or a lost gateway had them
         self._verdicts = Doubts()  # seats that a gateway has given up on, until the horizon reaches that
         self._ended = 0  # seats whose last workers have let them go

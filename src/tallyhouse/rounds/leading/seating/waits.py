@@ -61,8 +61,6 @@ class Waits:
         "_unheard",
         "changed",
         "grace_s",
-        "hung_up",
-        "hung_up_at",
         "patience",
         "shared",
     )
@@ -75,10 +73,6 @@ class Waits:
         self._unaccounted = 0  # likewise, seats whose gateways may have been lost with an earlier leader,
         self._led_at = -math.inf  # before then
         self.shared = 0
-        self.hung_up, self.hung_up_at = (
-            0,
-            -math.inf,
-        )  # seats that have had a worker do so, and when one last did
         self._inherited: _Inherited | None = None
         self.changed = 0  # seats whose waits have begun or ended; the owner clears it
 
@@ -121,15 +115,9 @@ class Waits:
 
     def await_closed(self, seats: Bitmap, since: float) -> None:
         self._closed.add(seats, since)
-        self._note_hang_up(seats, since)
         self.changed |= seats
         self._plain.add(seats, since + self.grace_s)
         self.reserve(seats, since + min(self.grace_s, RECONNECT_S))
-
-    def _note_hang_up(self, seats: Bitmap, at: float) -> None:
-        """For suspects.py."""
-        if seats:
-            self.hung_up, self.hung_up_at = self.hung_up | seats, max(self.hung_up_at, at)
 
     def reserve(self, seats: Bitmap, until: float) -> None:
         self._reserved.add(seats, until)

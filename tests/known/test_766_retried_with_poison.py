@@ -1,14 +1,14 @@
-"""An input that kills its workers does not follow their other tasks to the next."""
-
 from random import Random
 
 import pytest
 
 from tallyhouse import values
-from tests.seats.bench import Bench, counts
+from tests.known.symptom import known, shows
+from tests.seats.bench import Bench
 
 
-@pytest.mark.parametrize("deadline", [12, 30])
+@pytest.mark.parametrize("deadline", [5, 12, 30])
+@known("a poison input and the tasks that died with it are offered again together")
 def test_sound_inputs_keep_whole_panels_beside_a_poison_one(deadline):
     random, bench = Random(0), Bench(fanout=5, quorum=0.9, deadline=deadline)
     bench.hire("abcabcab", slots=16)
@@ -32,19 +32,6 @@ def test_sound_inputs_keep_whole_panels_beside_a_poison_one(deadline):
         while restarts and restarts[0] <= bench.now:
             del restarts[0]
             bench.hire(random.choice("abc"), slots=16)
-    assert [seal.key for seal in bench.seals if seal.fresh < 5] == ["40"]
-
-
-@pytest.mark.parametrize(("deadline", "survivors", "most_s"), [(30, "", 3.2), (30, "a", 6.2), (5, "a", 1)])
-def test_a_sound_round_that_loses_all_its_workers_is_held_up_little(deadline, survivors, most_s):
-    bench = Bench(deadline=deadline)
-    dying = bench.hire("abc")
-    bench.submit(key="k")
-    bench.hire(survivors, work_s=0)
-    bench.run(0.5)
-    for worker in dying:
-        worker.hang_up()
-    bench.run(0.1)
-    bench.hire("abc", work_s=0)
-    bench.run(most_s - 0.15)
-    assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}]
+    thin = [seal.key for seal in bench.seals if seal.fresh < 5]
+    shows(len(thin) > 1)
+    assert thin == ["40"]
