@@ -22,6 +22,7 @@ That was found by reading, and is shown on the queue alone. There may be other c
 | `passing`: the same | 6.7 s | 2.1 s |
 | `passing`: full service, after the overload | Not in 17 s, on five cores | 4.8 s, on seven |
 
+Two more runs of `passing` had full service in 3.5 and 3.9 s. One more of `lasting` missed the tool's bound, at 11.7 s.
 So the promise of 5 s is kept with little to spare, and not on cores that others are using: two smaller drills there took 6.1 and 12.5 s, and 0.6.0 took 3.9 s beside the first.
 The second column's build also spares an overloaded leader [the wait for its witnesses](bug-501-spoilt-leader.md).
 

@@ -6,6 +6,7 @@
 With 133,000 sealed and every node killed, the other groups had leaders 6.5 s before this one. A profile had all of that time in apply.
 
 **Fix.** A snapshot is also due after 150,000 records, which is about 50,000 seals. `tests/replica/test_replays.py` shows it.
+In one run each on a busy host, work resumed 10.8 s after the restart without that, and 4.0 s with it.
 
 **Cost.** More snapshots under bulk work, and a follower that was away needs one sooner.
 

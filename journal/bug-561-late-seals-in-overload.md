@@ -4,7 +4,7 @@
 
 **A new leader forgot the overload.** With every node starved, an election took over 3.2 s, which was taken for a rest. In a trace, six new leaders each opened 76 to 102 rounds in their first entry, up to a second late, and were soon lost.
 Their steps took seconds and each counted as only 0.3 s of lag, so more rounds opened at a lag of 3 s.
-A starved process now keeps its shard's window, and one long step with lag is enough for it to shed. With 400 jobs on one core, 0.6.0 had 2,089 late seals in one run, and this build 177 and 314.
+A starved process now keeps its shard's window, and one long step with lag is enough for it to shed. With 400 jobs on one core, 0.6.0 had 2,089 late seals in one run, and this build 177, 314 and 485.
 
 **A round that waited for a look had no timer.** If its deadline passed there, it still waited for all of its job's other rounds. And only rounds with a quorum could go ahead of other jobs' turns.
 Any overdue round now goes first in both ways. That was found by reading, after `many-slow-rounds.toml --tls` sealed a round 5.3 s past its deadline.
