@@ -493,6 +493,8 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [550](bug-550-slow-arrays-over-http.md) | A seal of many small arrays was very slow to read over HTTP |
 | [550](bug-550-splits-and-frozen-streams.md) | A create waits out some splits, and an HTTP stream is silent while its node is frozen |
 | [560](bug-560-deaf-gateway-keeps-seats.md) | Seats stayed `unknown` at a gateway that could not hear |
+| [561](bug-561-late-seals-in-overload.md) | Accepted rounds sealed late under overload |
+| [562](bug-562-one-job-slows-another.md) | One job's large values make another's seals late, or skip its starts |
 | [563](bug-563-rate-passed.md) | A job passed its rate at each election, and after each lull |
 | [564](bug-564-unequal-shares-for-teams.md) | Teams did not get equal shares of their workers |
 | [565](bug-565-waits-that-stay.md) | Work waits beside idle workers (open in six cases) |
@@ -512,7 +514,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [763](bug-763-skimmed-files.md) | The skim of a large file passed what a small one is refused for |
 | [764](bug-764-shuffled-parquet.md) | A shuffled frame, saved as Parquet, was paid for again |
 | [765](bug-765-refused-yet-graded.md) | A submit that raised `Overloaded` was graded anyway |
-| [766](bug-766-partial-beside-poison.md) | At the default patience, a poison input could leave a sound one partial |
+| [766](bug-766-partial-beside-poison.md) | At the default patience, a poison input can leave a sound one partial |
 | [767](bug-767-many-choices.md) | Small rounds with large results deposed leader after leader |
 | [780](bug-780-export-always-refused.md) | An HTTP export within its limit was a 503 every time |
 | [781](bug-781-long-name-with-its-team.md) | An admin could not name a team's job that had a long name |
@@ -526,11 +528,13 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [808](bug-808-halted-periodic-job.md) | A halted periodic job never sealed its withdrawn inputs |
 | [809](bug-809-restore-drops-a-timeout.md) | A restore dropped a run's timeout |
 | [810](bug-810-keep-changed-before-the-upgrade.md) | `backup` misses seals that an old release was asked to expire |
+| [811](bug-811-red-seeds.md) | Seeds that the stricter checkers turn red |
 | [820](bug-820-moved-seat-is-lost.md) | A seat left the base beside a worker that had changed gateway twice |
 | [821](bug-821-shared-seat-awaited-in-vain.md) | A seat that both its workers had failed was awaited for the whole patience |
 | [840](bug-840-thawed-node-undoes-a-save.md) | A thawed node rolled a seat's saved state back |
 | [841](bug-841-retried-task-waits-for-its-slot.md) | A task that had raised `Retry` waited behind a later one, and sealed short beside an idle worker |
 | [842](bug-842-cancelled-serve-loses-results.md) | Cancelling `serve()` lost finished results |
+| [843](bug-843-isolated-reload-undone.md) | An isolated task's reload was undone, sound programs were refused, and stubs were missed |
 | [860](bug-860-queue-bound-to-a-failing-version.md) | `enqueue` bound its queue to a version that was failing the job |
 | [861](bug-861-run-split-by-a-late-version.md) | An `enqueue` was split when the job's last version came up late |
 | [862](bug-862-misleading-accounts-of-short-rounds.md) | Two accounts of a short round misled |
@@ -538,4 +542,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [864](bug-864-ctrl-c-left-a-timeout.md) | Ctrl-C in `submit --timeout` lost the rounds that had started |
 | [865](bug-865-run-given-away-in-a-fault.md) | One frozen node gave a run of new keys to a broken version |
 | [866](bug-866-queue-kept-a-removed-version.md) | Removing a job's version left its queue bound to that version |
+| [867](bug-867-nanoseconds-before-1970.md) | An INT96 column with a time before 1970 lost its nanoseconds |
+| [868](bug-868-close-hung-under-gevent.md) | Closing a client could hang under gevent |
 | [900](bug-900-silent-review.md) | An upgrade could pass over a replica that was still checking its log, and advised giving up data |
+| [921](bug-921-paced-behind-the-gil.md) | Pacing made a busy worker's large results late |

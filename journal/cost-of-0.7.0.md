@@ -8,4 +8,4 @@
 | 48d0b7c1 | 1,009; 1,181; 1,080 | 1,379; 1,398; 1,634 | 4.9, 5.0, 4.9 | 274, 447, 440 | None | 6, 136, 58 |
 
 Every round of each run was complete. The old build's two violations were of promise 4. The new one missed the bounds on p99 (1,000), p99.9 (1,250) and cores (4.5) in every run, and that on failover (300) in two.
-The fixes were not timed apart.
+The fixes were not timed apart. When whole machines die behind relays, `storm-small.toml --relay 50` now completes 97.8% of its rounds, not all, and its p99 is 2,069 ms, not 1,174. That is one run each, on a busy host.

@@ -1,0 +1,15 @@
+# Bug 811: seeds that the stricter checkers turn red
+
+**Found by** sweeps of fresh simulator seeds, after [the checks were put back](checks-put-back.md).
+
+| Seeds | What happens | Cause |
+| --- | --- | --- |
+| 6003199, 6003233, 6003396 and 6003402, `--mix hearing` | A live worker's seat leaves the base, and one round is falsely `complete`. | In each, a node is cut from its workers for about a second. By reading, it has too few to tell that from their deaths, which is what is left of bug 523. |
+| 5004063 and 6004217, `--mix gentle` | An input waits 1 to 3 s longer than the checker allows. | `Fleet.is_away` holds the job to one open round. Which worker it awaits was not traced. |
+| 5003161, `--workload judges` | A round stays open 2.5 s after its last answer. | A seat that had abstained was awaited, after an election and a lost gateway. |
+
+**Fix.** None yet.
+
+**Test.** `tests/known/test_811_red_seeds.py` has the first two kinds.
+
+**Cost.** None.

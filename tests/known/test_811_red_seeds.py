@@ -1,0 +1,27 @@
+import pytest
+
+from tests.known.symptom import known, shows
+from tests.sim.system.promises import Broken
+from tests.sim.system.world import simulate
+
+
+def findings(seed, **choices):
+    try:
+        simulate(seed, **choices)
+    except Broken as broken:
+        return " ".join(text for _, text in broken.findings)
+    return ""
+
+
+@pytest.mark.slow
+@known("to a node with few workers, a brief cut from them looks like their deaths")
+def test_a_node_that_is_cut_from_its_few_workers_keeps_their_seats():
+    shows("being complete" in (found := findings(6003233, mix="hearing")))
+    assert not found
+
+
+@pytest.mark.slow
+@known("the leader counts a worker as awaited for longer than the checker can explain")
+def test_an_input_waits_for_a_worker_only_while_its_patience_runs():
+    shows("an input waited" in (found := findings(6004217, mix="gentle")))
+    assert not found
