@@ -6,10 +6,11 @@
 | --- | --- | --- |
 | 6003199, 6003233, 6003396 and 6003402, `--mix hearing` | A live worker's seat leaves the base, and one round is falsely `complete`. | In each, a node is cut from its workers for about a second. By reading, it has too few to tell that from their deaths, which is what is left of bug 523. |
 | 5004063 and 6004217, `--mix gentle` | An input waits 1 to 3 s longer than the checker allows. | `Fleet.is_away` holds the job to one open round. Which worker it awaits was not traced. |
+| 0, `--workload overlapping` | A silent worker keeps a vacant seat unknown as well as its own, so the base is one too large. | By reading, silent workers are counted without asking which have seats. |
 | 5003161, `--workload judges` | A round stays open 2.5 s after its last answer. | A seat that had abstained was awaited, after an election and a lost gateway. |
 
 **Fix.** None yet.
 
-**Test.** `tests/known/test_811_red_seeds.py` has the first two kinds.
+**Test.** `tests/known/test_811_red_seeds.py` has the first three kinds.
 
 **Cost.** None.
