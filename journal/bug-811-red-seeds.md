@@ -1,13 +1,15 @@
 # Bug 811: seeds that the stricter checkers turn red
 
-**Found by** sweeps of fresh simulator seeds, after [the checks were put back](checks-put-back.md).
+**Found by** sweeps of fresh simulator seeds, after [the checks were put back](checks-put-back.md). The last, on 8b76a75f, had 11 red among 5,000.
 
 | Seeds | What happens | Cause |
 | --- | --- | --- |
 | 6003199, 6003233, 6003396 and 6003402, `--mix hearing` | A live worker's seat leaves the base, and one round is falsely `complete`. | In each, a node is cut from its workers for about a second. By reading, it has too few to tell that from their deaths, which is what is left of bug 523. |
-| 5004063 and 6004217, `--mix gentle` | An input waits 1 to 3 s longer than the checker allows. | `Fleet.is_away` holds the job to one open round. Which worker it awaits was not traced. |
-| 0, `--workload overlapping` | A silent worker keeps a vacant seat unknown as well as its own, so the base is one too large. | By reading, silent workers are counted without asking which have seats. |
+| 5004063 and 6004217, `--mix gentle`; 6006191, `--mix outages` | An input waits 1 to 3 s longer than the checker allows. | In the first two, `Fleet.is_away` holds the job to one open round. Which worker it awaits was not traced. |
+| 0, `--workload overlapping`; probably 6005287, `--mix workers` | A silent worker keeps a vacant seat unknown as well as its own, so the base is one too large. | By reading, silent workers are counted without asking which have seats. |
 | 5003161, `--workload judges` | A round stays open 2.5 s after its last answer. | A seat that had abstained was awaited, after an election and a lost gateway. |
+| 6007334 of that workload, and 6008039 and 6008394 with `--mix roll-outs` | A round stays open 2.5 to 4.5 s after it could close. One is `partial` for it. | Not traced. They look like the last. |
+| 6008155, likewise | A bad value is refused as `seat_taken`, and not as `wrong_type`. | Not traced. Another worker had answered that seat, so the checker may be wrong. |
 
 **Fix.** None yet.
 

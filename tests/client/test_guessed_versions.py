@@ -4,6 +4,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.client import enqueuing
+from tallyhouse.client.guesses import Guess
 from tests.client.test_paid_once import new_on_top
 from tests.client.test_questions import ITEMS, gives, grades, panel, release  # noqa: F401
 
@@ -42,3 +43,13 @@ def test_a_sample_that_the_other_version_graded_stops_nothing(graded):
     sampled = [pair for n, old in enumerate(ITEMS.items()) for pair in (old, (f"between-{n}", -1))]
     inputs = [(f"new-{n}", -1) for n in range(20)] + sampled
     assert grades(job.map(iter(inputs), window=16)) == {("r2", 2): 140}
+
+
+def test_an_input_that_is_withdrawn_while_its_version_is_checked_is_cancelled(graded, monkeypatch):
+    async def withdraw(guess, batch, version, ask):
+        for item in batch:
+            item.is_withdrawn = True
+
+    monkeypatch.setattr(Guess, "check", withdraw)
+    with pytest.raises(th.Cancelled):
+        list(graded[0].map(iter(new_on_top(300).items()), window=16))

@@ -406,8 +406,8 @@ class Mapper:
             elif _is_for_now(answer):
                 again.append(item)
                 refusal = answer.message
-            elif isinstance(error := answer.as_error(), NotFound) and not item.is_withdrawn:
-                again.append(item)  # it only looked for a stored grade
+            elif type(error := answer.as_error()) is NotFound and not (item.is_withdrawn and item.fallback):
+                again.append(item)  # it only looked for a stored grade, or was withdrawn on its way
             else:
                 self._refused(item, error)
         self._retries.put_back(again)
