@@ -530,6 +530,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [810](bug-810-keep-changed-before-the-upgrade.md) | `backup` misses seals that an old release was asked to expire |
 | [811](bug-811-red-seeds.md) | Seeds that the stricter checkers turn red |
 | [812](bug-812-cancel-during-a-guess.md) | A cancel made `map` raise `NotFound` |
+| [813](bug-813-leads-from-a-crowded-host.md) | Untraced findings from a crowded host |
 | [820](bug-820-moved-seat-is-lost.md) | A seat left the base beside a worker that had changed gateway twice |
 | [821](bug-821-shared-seat-awaited-in-vain.md) | A seat that both its workers had failed was awaited for the whole patience |
 | [840](bug-840-thawed-node-undoes-a-save.md) | A thawed node rolled a seat's saved state back |
