@@ -9,3 +9,5 @@
 
 Every round of each run was complete. The old build's two violations were of promise 4. The new one missed the bounds on p99 (1,000), p99.9 (1,250) and cores (4.5) in every run, and that on failover (300) in two.
 The fixes were not timed apart. When whole machines die behind relays, `storm-small.toml --relay 50` now completes 97.8% of its rounds, not all, and its p99 is 2,069 ms, not 1,174. That is one run each, on a busy host.
+
+One job's small rounds cost nothing that shows. In turn on such a machine, `tools/time_panels.py --rounds 150000` gave 8,606, 9,953 and 9,879 a second on 0.5.0, and 9,548, 10,161 and 11,130 on 10f6c1e1.
