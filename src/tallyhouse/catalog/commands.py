@@ -21,7 +21,7 @@ from tallyhouse.wire.api import (
 )
 from tallyhouse.wire.calls import Call
 
-FORMAT = 7  # earlier, a job's definition lacks some fields, which have defaults, and some values
+FORMAT = 8  # earlier, a job's definition lacks some fields, which have defaults, and some values
 
 
 class Listing(Struct, frozen=True, kw_only=True):

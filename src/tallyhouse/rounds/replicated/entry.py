@@ -14,7 +14,7 @@ from tallyhouse.wire.cuts import Origin
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import SeatNote, round_key
 
-FORMAT = 8  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
+FORMAT = 9  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
