@@ -28,7 +28,8 @@ pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
 
 
 @pytest.fixture(
-    scope="module", params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa"]
+    scope="module",
+    params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa", "5263bd40"],
 )
 def release(request):
     return request.param
