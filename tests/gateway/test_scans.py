@@ -74,6 +74,7 @@ def test_a_supply_is_tallied(case):
         np.bincount(of.zone[able]).astype("u2").tobytes(),
         tuple(np.bincount(np.searchsorted((-1, 1), 2 - of.reached_at[silent]), minlength=1)),
         tuple(np.bincount(held_for[able])[:0:-1].cumsum()[::-1]),
+        of.capacity[able].sum(),
     )
 
 

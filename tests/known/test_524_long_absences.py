@@ -1,4 +1,3 @@
-from tallyhouse import Lead, Vote
 from tests.known.symptom import known, shows
 from tests.seats.bench import Bench
 from tests.seats.test_absent_fleets import end
@@ -24,13 +23,3 @@ def test_a_periodic_job_keeps_to_its_rate_when_its_workers_come_late():
     bench.run(5)
     bench.hire("ab", work_s=0.05, slots=1)
     shows(busiest_second(run_paying(bench, 2)) > 4 + 2)
-
-
-@known("an open round finishes, though its later waves had taken no slots")
-def test_waves_pass_a_budget_by_no_more_than_the_slots():
-    bench = Bench(fanout=6, wave=2, until=Lead(6), aggregate=Vote(), deadline=60, budget={"usd": 20})
-    bench.submit(60)
-    workers = bench.hire("abcabc", work_s=0.3, value="yes", slots=2)
-    bench.shards[1].machine.jobs[1].spent = {"usd": sum(len(worker.tasks) for worker in workers)}
-    run_paying(bench, 5)
-    shows(sum(len(worker.tasks) for worker in workers) > 20 + 12)

@@ -146,7 +146,7 @@ static PyObject *tally(PyObject *module, PyObject *args) {
         return NULL;
     REQUIRE(matches.len <= CONNECTIONS && unbenched.len == matches.len);
     int live = 0, able = 0, full = 0, moving = 0, unsure = 0, stalled = 0, overdue = 0, by_slots[DEEPEST + 1] = {0}, most = 0;
-    int64_t given = 0, room[DEPTHS] = {0}, unheard[SPANS] = {0}, held[256] = {0};
+    int64_t given = 0, capacity = 0, room[DEPTHS] = {0}, unheard[SPANS] = {0}, held[256] = {0};
     uint16_t zones[ZONES] = {0};
     Py_ssize_t zone_count = 0, held_count = 0;
     for (Py_ssize_t at = 0; at < matches.len; at++) {
@@ -161,6 +161,7 @@ static PyObject *tally(PyObject *module, PyObject *args) {
         live++, given += table->given[at], moving += table->moving[at] & !table->unsure[at];
         if (!is_able(table, at) || !AT(unbenched, uint8_t, at)) continue;
         able++, zones[table->zone[at]]++, zone_count = Py_MAX(zone_count, table->zone[at] + 1);
+        capacity += table->capacity[at];
         int slots = slots_of(table, at, now);
         if (free_slots(table, at) <= 0) {
             full++, stalled += slots, overdue += slots && table->straggling_until[at] < now;
@@ -172,9 +173,9 @@ static PyObject *tally(PyObject *module, PyObject *args) {
     /* A worker takes one seat a round, so one with `slots` free has min(slots, depth) for `depth` rounds. */
     for (int slots = 1; slots <= most; slots++)
         for (int depth = 0; by_slots[slots] && depth < DEPTHS; depth++) room[depth] += by_slots[slots] * Py_MIN(slots, 1 << depth);
-    return Py_BuildValue("iiiiiiiLNy#NN", live, able, able - full, moving, unsure, stalled, overdue, (long long)given,
+    return Py_BuildValue("iiiiiiiLNy#NNL", live, able, able - full, moving, unsure, stalled, overdue, (long long)given,
                          tuple_of(room, DEPTHS, DEPTHS), zones, zone_count * sizeof *zones, tuple_of(unheard, SPANS, 1),
-                         tuple_of(held, held_count, 0));
+                         tuple_of(held, held_count, 0), (long long)capacity);
 }
 
 static PyObject *gained(PyObject *module, PyObject *args) {

@@ -41,7 +41,9 @@ def tally(
     soonest: float,
     spans_s: tuple[float, ...],
     /,
-) -> tuple[int, int, int, int, int, int, int, int, tuple[int, ...], bytes, tuple[int, ...], tuple[int, ...]]:
+) -> tuple[
+    int, int, int, int, int, int, int, int, tuple[int, ...], bytes, tuple[int, ...], tuple[int, ...], int
+]:
     """Of the workers in the first mask, as in `Supply`: live, able, free, unsure, excused, stalled, overdue,
     given, room, zones, unheard and held. The last counts only those that may be busy past `soonest`.
     """

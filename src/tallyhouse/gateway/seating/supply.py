@@ -175,9 +175,8 @@ def count_supply(
     def count_within(need: Need) -> Supply:
         matches = _matches(roster, need)
         unbenched = roster.unbenched(matches, need)
-        live, able, free, moving, unsure, stalled, overdue, given, seats, zones, silent, held = _scans.tally(
-            roster.table, matches, unbenched, now, soonest, UNHEARD_SPANS_S[:-1]
-        )
+        tally = _scans.tally(roster.table, matches, unbenched, now, soonest, UNHEARD_SPANS_S[:-1])
+        live, able, free, moving, unsure, stalled, overdue, given, seats, zones, silent, held, slots = tally
         absent = {
             cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
             for cause, kinds in leases.absent.items()
@@ -204,6 +203,7 @@ def count_supply(
             pools=pools_of(need, matching_able) if need.panel else (),
             away=away or b"",
             is_unnamed=away is None,
+            slots=slots,
         )
 
     def count_by_version(need: Need) -> dict[Need, Supply]:

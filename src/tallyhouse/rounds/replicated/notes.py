@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.notes import added
+from tallyhouse.model.notes import Amounts, added
 from tallyhouse.model.question import short_hash
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.state import Account, Job, Round, Saved
@@ -79,6 +79,15 @@ def supersedes(new: SeatNote, old: Saved | None) -> bool:
     if new.worker == old.worker:
         return is_later
     return new.at >= old.at and (new.is_held or new.attempt >= old.attempt)
+
+
+def spent_after(job: Job, notes: list[SeatNote]) -> Amounts:
+    """Once these notes of its tasks have been applied."""
+    accounts = {each.worker: job.accounts[each.worker] for each in notes if each.worker in job.accounts}
+    copy = replace(job, accounts=accounts)
+    for each in notes:
+        _spend(copy, each.worker, each.note, -math.inf)
+    return copy.spent
 
 
 def _spend(job: Job, worker: int, note: Note, clock: float) -> None:

@@ -324,6 +324,7 @@ def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> S
         stalled=sum(supply.stalled for supply in prompt),
         overdue=sum(supply.overdue for supply in prompt),
         held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
+        slots=sum(supply.slots for supply in every),
     )
 
 

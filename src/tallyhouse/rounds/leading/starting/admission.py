@@ -42,6 +42,7 @@ from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.starting import rivals
 from tallyhouse.rounds.leading.starting.arrears import Arrears
+from tallyhouse.rounds.leading.starting.budgets import Budgets
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
 from tallyhouse.rounds.leading.starting.overload import Overload
@@ -81,10 +82,11 @@ class Admission:
         fleet: Fleet,
         overload: Overload,
         arrears: Arrears,
+        budgets: Budgets,
         surroundings: Surroundings,
         must_wait: Callable[[JobSpec, float], bool],
     ) -> None:
-        self._arrears, self._surroundings = arrears, surroundings
+        self._arrears, self._budgets, self._surroundings = arrears, budgets, surroundings
         self._jobs, self._fleet, self._overload, self._must_wait = machine.jobs, fleet, overload, must_wait
         self._lines: dict[Need, Line] = {}
         self._shares = TeamShares(machine, self._lines)
@@ -174,7 +176,9 @@ class Admission:
             line.flows[tag].measure(self._fleet.total(part), clock)
 
     def _stands_aside(self, job: Job, clock: float) -> bool:
-        """Whether it waits for anything but slots: memory, its leader, restored workers, or its pace."""
+        """Whether it waits for anything but slots: memory, its leader, restored workers, budget or pace."""
+        if max(self._budgets.rounds_left(job), job.to_reopen) <= self._opened_by_job[job.id]:
+            return True
         if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
             return True
         if self._fleet.awaits_trial(job, self._opened_by_job[job.id]):
@@ -412,9 +416,8 @@ class Admission:
         ):
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
-        most = int(
-            min(len(job.queue) - opened, job.may_open - opened, room, self._overload.bulk_openings(spec))
-        )
+        left = min(len(job.queue), job.may_open, self._budgets.rounds_left(job)) - opened
+        most = int(min(left, room, self._overload.bulk_openings(spec)))
 
         def is_too_many(count: int) -> bool:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)

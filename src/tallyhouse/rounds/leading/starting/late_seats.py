@@ -14,8 +14,9 @@ from dataclasses import dataclass, field
 from tallyhouse.model.job import Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
 from tallyhouse.rounds.leading.presence.fleet import Fleet
+from tallyhouse.rounds.leading.starting.budgets import Budgets
 from tallyhouse.rounds.replicated.jobs import Jobs
-from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of
@@ -32,19 +33,29 @@ class _Line:
 
 
 class LateSeats:
-    def __init__(self, jobs: Jobs, rounds: OpenRounds, fleet: Fleet) -> None:
-        self._jobs, self._rounds, self._fleet = jobs, rounds, fleet
+    def __init__(self, jobs: Jobs, rounds: OpenRounds, fleet: Fleet, budgets: Budgets) -> None:
+        self._jobs, self._rounds, self._fleet, self._budgets = jobs, rounds, fleet, budgets
         self._lines: dict[tuple[int, Need], _Line] = {}
         self._unseen: set[int] = set()  # rounds with seats let go since their last look
 
-    def start(self, open_round: OpenRound, seats: Bitmap, clock: float, rounds: int = 1) -> Bitmap:
-        """These seats of a new round, and of so many like it, have workers. Returns those to deal at once."""
+    def may_begin(self, round_: Round) -> bool:
+        """For a new one. A periodic or restored round opens whatever its job is owed."""
+        job = self._jobs[job_of(round_.key)]
+        has_waited = round_.spec.every is None and round_.number > job.had_opened
+        return has_waited or self._budgets.rounds_left(job) > 0
+
+    def start(self, open_round: OpenRound, seats: Bitmap, rounds: list[Round], clock: float) -> Bitmap:
+        """These seats of new rounds, which are all like the first, have workers. Returns those to deal at once."""
         job = self._jobs[job_of(open_round.round.key)]
-        if _could_not_finish(job, open_round, seats):
+        if not rounds:
+            return 0
+        if _could_not_finish(job, open_round, seats) or not self.may_begin(open_round.round):
             open_round.admitted = 0
             return seats & ~self.hold(open_round, seats)
         _admit(open_round, seats)
-        self._fleet.throttles.rates.dealt(job, seats.bit_count() * rounds, clock)
+        self._fleet.throttles.rates.dealt(job, seats.bit_count() * len(rounds), clock)
+        self._budgets.promise(job, rounds, _with_later_waves(open_round, seats) * len(rounds))
+        self._budgets.dealt(open_round.round, seats.bit_count() * len(rounds))
         return seats
 
     def hold(self, open_round: OpenRound, seats: Bitmap) -> Bitmap:
@@ -101,6 +112,7 @@ class LateSeats:
                 line.given += wanted
                 unplaced += wanted
                 rates.dealt_late(job, _with_later_waves(open_round, seats), clock)
+                self._budgets.promise(job, [open_round.round], _with_later_waves(open_round, seats))
                 self._unseen.add(key)
                 self._rounds.touch([key])
             del line.held[heapq.heappop(line.order)[1]]
@@ -108,7 +120,8 @@ class LateSeats:
     def _can_afford(self, job: Job, line: _Line, open_round: OpenRound) -> bool:
         seats = line.held[open_round.round.key]
         if not open_round.admitted:
-            return not (job.over_budget or _could_not_finish(job, open_round, seats))
+            is_spent = job.over_budget or self._budgets.rounds_left(job) <= 0
+            return not (is_spent or _could_not_finish(job, open_round, seats))
         wanted = _by_need(open_round, seats).items()
         return not job.over_budget or all(line.given[need] + n <= self._slots(need) for need, n in wanted)
 

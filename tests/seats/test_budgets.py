@@ -1,0 +1,140 @@
+"""A job passes its budget by at most a task for each slot, and its open rounds finish if that allows."""
+
+from random import Random
+
+import pytest
+
+from tallyhouse import Lead, Vote
+from tallyhouse.worker.task import TaskNote
+from tests.seats.bench import FAIL, TICK_S, Bench
+from tests.seats.test_notes import change
+
+WAVES = {"fanout": 6, "wave": 2, "until": Lead(6), "aggregate": Vote(), "deadline": 60}
+SLOTS = 12
+
+
+class PaidBench(Bench):
+    """Each task reports its `price` through its worker, as it starts or as it ends."""
+
+    def __init__(self, pays_at="start", price=lambda: 1, **spec):
+        self.paid, self._pays_at, self._price, self._seen = [], pays_at, price, set()
+        super().__init__(**spec)
+
+    def run(self, seconds):
+        for _ in range(round(seconds / TICK_S)):
+            for worker in self.workers:
+                delay_s = worker.work_s if self._pays_at == "end" else 0
+                for task in worker.core.tasks.values() if worker.node else ():
+                    if task not in self._seen and self.now + TICK_S >= task.starts + delay_s:
+                        self._seen.add(task)
+                        self.paid.append(self._price())
+                        worker.core.note(TaskNote(task.ticket, None, {"usd": self.paid[-1]}), self.now)
+            super().run(TICK_S)
+
+    def fleet(self, value="yes"):
+        return self.hire("abcabc", work_s=0.3, value=value, slots=2, notes=True)
+
+    @property
+    def has_finished(self):
+        begun = {task.round for worker in self.workers for task in worker.tasks}
+        return begun == {seal.round for seal in self.seals if seal.status == "complete"}
+
+
+@pytest.mark.parametrize("pays_at", ["start", "end"])
+@pytest.mark.parametrize("budget", [1, 20, 100])
+@pytest.mark.parametrize("story", ["plain", "late workers", "elections"])
+def test_waves_finish_within_the_margin(story, budget, pays_at):
+    bench = PaidBench(pays_at, budget={"usd": budget}, **WAVES)
+    if story == "late workers":
+        bench.submit(60)
+    bench.fleet()
+    bench.submit(60)
+    for _ in range(12):
+        bench.run(0.7)
+        if story == "elections":
+            bench.elect()
+    assert budget <= sum(bench.paid) <= budget + SLOTS and bench.has_finished
+
+
+@pytest.mark.parametrize("budget", [49, 55, 60])
+def test_spend_that_comes_with_the_results_is_foreseen(budget):
+    bench = PaidBench("end", fanout=1, deadline=60, budget={"usd": budget})
+    bench.fleet(1)
+    bench.submit(200)
+    bench.run(4)
+    assert budget <= sum(bench.paid) <= budget + SLOTS and bench.has_finished
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_uneven_prices_leave_no_round_unfinished(seed):
+    random = Random(seed)
+    bench = PaidBench("end", lambda: random.lognormvariate(0, 1), budget={"usd": 150}, **WAVES)
+    bench.fleet()
+    bench.submit(60)
+    bench.run(10)
+    assert 150 <= sum(bench.paid) <= 150 + SLOTS * max(bench.paid) and bench.has_finished
+
+
+def test_waves_that_meet_a_jump_in_price_wait_for_a_larger_budget():
+    bench = PaidBench("end", lambda: 1 if len(bench.paid) < 72 else 100, budget={"usd": 400}, **WAVES)
+    bench.fleet()
+    bench.submit(60)
+    bench.run(6)
+    assert 400 <= sum(bench.paid) <= 400 + SLOTS * 100
+    change(bench, 1, spec={"budget": {"usd": 1e6}})
+    bench.run(10)
+    assert len(bench.seals) == 60 and bench.has_finished
+
+
+@pytest.mark.parametrize("price", [0, 1])
+def test_a_budget_that_is_far_off_leaves_no_slot_idle_for_long(price):
+    def tasks(budget):
+        bench = PaidBench("end", lambda: price, budget=budget, **WAVES)
+        bench.fleet()
+        bench.submit(60)
+        bench.run(5)
+        return len(bench.paid)
+
+    assert tasks({"usd": 1000}) >= tasks(None) - SLOTS
+
+
+@pytest.mark.parametrize("has_elections", [False, True])
+def test_workers_that_keep_being_replaced_pass_it_by_no_more(has_elections):
+    bench = PaidBench(fanout=1, deadline=60, attempts=8, budget={"usd": 20})
+    workers = bench.hire("abcabc", work_s=30, slots=2, notes=True)
+    bench.submit(SLOTS)
+    for _ in range(4):
+        for worker in workers:
+            worker.hang_up()
+        if has_elections:
+            bench.elect()
+        workers = bench.hire("abcabc", work_s=30, slots=2, notes=True)
+        bench.run(4)
+    assert 20 <= sum(bench.paid) <= 20 + SLOTS
+
+
+def test_tasks_that_pay_and_fail_pass_it_by_no_more():
+    bench = PaidBench("end", fanout=1, deadline=60, attempts=5, budget={"usd": 5})
+    bench.fleet(FAIL)
+    bench.submit(60)
+    bench.run(5)
+    assert 5 <= sum(bench.paid) <= 5 + SLOTS
+
+
+def test_a_worker_that_is_lost_at_the_budget_has_its_seats_filled():
+    bench = PaidBench(fanout=3, deadline=60, budget={"usd": 60})
+    workers = bench.fleet(1)
+    bench.submit(60)
+    while sum(bench.paid) < 60:
+        bench.run(0.02)
+    max(workers, key=lambda worker: worker.tasks[-1].starts).hang_up()
+    bench.run(5)
+    assert 60 < sum(bench.paid) <= 60 + SLOTS and bench.has_finished
+
+
+def test_periodic_rounds_that_wait_for_slots_pass_it_by_no_more():
+    bench = PaidBench("end")
+    bench.hire("abc", work_s=1, slots=1, notes=True)
+    bench.job(2, input=0, every=0.2, deadline=30, budget={"usd": 10})
+    bench.run(10)
+    assert 10 <= sum(bench.paid) <= 10 + 3
