@@ -301,11 +301,16 @@ class Job(Struct, array_like=True):
         return self.has_queued or (self.input is not None and self.spec.every is not None)
 
     @property
-    def room(self) -> int:
-        """How many more rounds it may have open."""
+    def most_open(self) -> int:
         most = limits.OPEN_ROUNDS + 1
         if self.spec.every is None:
             most = max(most, min(limits.SUBMITTED_ROUNDS, limits.SUBMITTED_SEATS // self.spec.fanout))
+        return most
+
+    @property
+    def room(self) -> int:
+        """How many more rounds it may have open."""
+        most = self.most_open
         if self.spool.rows:
             most = min(most, self.open_count + len(self.queue))
         return max(0, min(most - self.open_count, limits.UNSEALED_ROUNDS - (self.opened - self.sealed)))

@@ -193,8 +193,9 @@ class Admission:
             withdrawn = itertools.takewhile(
                 attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
             )
+            started = self._restarts.start_of(job, job.opened + 1, clock)
             opens += [
-                Open(job.id, clock, 0, UNDECIDED, is_unscheduled=bool(job.spec.every)) for _ in withdrawn
+                Open(job.id, started, 0, UNDECIDED, is_unscheduled=bool(job.spec.every)) for _ in withdrawn
             ]
         return opens
 
@@ -217,7 +218,8 @@ class Admission:
                 del self._places[job_id]
                 self._aside.add(job_id)
             elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
-                count = 1 + (self._open_more(job, choices[0], line) if len(choices) == 1 else 0)
+                are_alike = len(choices) == 1 and opening.started == clock
+                count = 1 + (self._open_more(job, choices[0], line) if are_alike else 0)
                 opens += [opening] * count
                 line.pop_head()
                 self._rejoin(line, job, rank, count)
@@ -367,9 +369,10 @@ class Admission:
 
     def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
-        specs = _specs(job.spec)
+        specs, number = _specs(job.spec), job.opened + self._opened_by_job[job.id] + 1
+        self._restarts.follow(job, choices, clock)
         parts = [pair for need in choices for pair in _parts(need)]
-        most_open = {part: self._restarts.most_open(job, tag, part, clock) for tag, part in parts}
+        most_open = {part: self._restarts.most_open(job, number, tag, part, clock) for tag, part in parts}
         if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
             return None
         if self._overload.holds_back(job.spec):
@@ -395,10 +398,11 @@ class Admission:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += parts_of(job.spec)
-                live = self._fleet.total(need).live
+                live, started = self._fleet.total(need).live, self._restarts.start_of(job, number, clock)
                 self._overload.started(job.spec)
-                self._fleet.throttles.started(job, job.opened + self._opened_by_job[job.id] + 1, clock)
-                return Open(job.id, clock, live, need.version)
+                self._fleet.throttles.started(job, number, started)
+                self._restarts.opened(job, started)
+                return Open(job.id, started, live, need.version)
         return None
 
     def _open_more(self, job: Job, need: Need, line: Line) -> int:
@@ -410,10 +414,8 @@ class Admission:
         is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_contested)
         if demand is None or not is_plain:
             return 0
-        if (
-            self._fleet.throttles.paces(job)
-            or self._restarts.most_open(job, "", need, self._clock) < math.inf
-        ):
+        most_open = self._restarts.most_open(job, job.opened + opened + 1, "", need, self._clock)
+        if self._fleet.throttles.paces(job) or most_open < math.inf:
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         left = min(len(job.queue), job.may_open, self._budgets.rounds_left(job)) - opened

@@ -153,7 +153,7 @@ class Budgets:
         answered = seen.fresh | seen.failed & ~seen.retried
         out = (seen.running | seen.queued | seen.doubted | seen.awaited) & ~answered
         dealt = seen.offered | seen.queued | answered
-        allowed = (open_round.admitted or dealt and ~seen.seats) & bitmaps.every(most)
+        allowed = (open_round.admitted or (dealt and ~seen.seats)) & bitmaps.every(most)
         return out.bit_count(), min((allowed & ~dealt).bit_count(), able)
 
 

@@ -17,7 +17,6 @@ from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.starting.budgets import Budgets
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job, Round
-from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of
 
@@ -45,7 +44,7 @@ class LateSeats:
         return has_waited or self._budgets.rounds_left(job) > 0
 
     def start(self, open_round: OpenRound, seats: Bitmap, rounds: list[Round], clock: float) -> Bitmap:
-        """These seats of new rounds, which are all like the first, have workers. Returns those to deal at once."""
+        """These seats of new rounds that are alike have workers. Returns those to deal at once."""
         job = self._jobs[job_of(open_round.round.key)]
         if not rounds:
             return 0
@@ -85,15 +84,14 @@ class LateSeats:
             if not (job and (line.held or line.let_go)):
                 del self._lines[job_id, need]
         self._fleet.throttles.behind = {
-            job for (job, _), line in self._lines.items() if self._holds_queue(line, clock)
+            job for (job, _), line in self._lines.items() if self._holds_queue(line)
         }
 
-    def _holds_queue(self, line: _Line, clock: float) -> bool:
-        """The job's next inputs wait behind held seats, but for missing workers only as in a restart."""
+    def _holds_queue(self, line: _Line) -> bool:
+        """The job's next inputs wait behind held seats. For missing workers, see restarts.py."""
         if not (line.order and (first := self._rounds.awake.get(line.order[0][1]))):
             return False
-        has_floor = _reaches_floor(first, first.admitted | line.held[first.round.key])
-        return has_floor or clock < first.round.started + LONGEST_GRACE_S + first.round.spec.patience_s
+        return _reaches_floor(first, first.admitted | line.held[first.round.key])
 
     def _serve(self, job: Job, line: _Line, clock: float) -> None:
         rates, unplaced = self._fleet.throttles.rates, Counter[Need]()

@@ -1,11 +1,17 @@
 """Bounds a job's open rounds while it lacks its floor of workers, and they or others may be on their way.
 
 Such rounds need no slots. Without a bound a whole queue would start, and its deadlines would pass in line.
+
+Yet promise 3 lets no input wait for workers that do not exist, and only time tells whether these do. So while
+the job has none at all, its inputs' deadlines run in the queue. If none comes, each round opens in time to
+seal, dated from when it could have started. If one comes, they wait for slots as any inputs do.
 """
 
 import math
+from collections import deque
+from dataclasses import dataclass, field
 
-from tallyhouse.model.job import Need
+from tallyhouse.model.job import JobSpec, Need
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
@@ -13,15 +19,43 @@ from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import round_key
 
 RESTART_ROUNDS = 32  # just after its workers have ended
+UNWATCHED_S = 1.0  # after which an absence is forgotten, as the job may have been paused or had workers
+
+
+@dataclass(slots=True)
+class _Absence:
+    """Of all of a job's workers."""
+
+    spec: JobSpec
+    seen_at: float
+    paced_until: float = -math.inf  # by its rate
+    starts: deque[tuple[int, float]] = field(default_factory=deque)  # of its inputs up to each number
 
 
 class Restarts:
     def __init__(self, jobs: Jobs, fleet: Fleet) -> None:
         self._jobs, self._fleet = jobs, fleet
         self._ends: dict[tuple[int, str], float] = {}  # of the bound, by job and tag
+        self._absences: dict[int, _Absence] = {}  # by job
 
-    def most_open(self, job: Job, tag: str, need: Need, clock: float) -> float:
-        """`tag` is one of its panel's, or "" if it has none."""
+    def follow(self, job: Job, needs: list[Need], clock: float) -> None:
+        """Call it first, with the choices for the job's next input."""
+        fleet, spec, absence = self._fleet, job.spec, self._absence(job, clock)
+        if any(fleet.total(need).able for need in needs):
+            self._absences.pop(job.id, None)
+            return
+        if self._has_lost_all(job) and not any(fleet.is_away(spec, need) for need in needs):
+            if absence is None:
+                self._absences = {id: each for id, each in self._absences.items() if id in self._jobs}
+                absence = self._absences[job.id] = _Absence(spec, clock)
+            last = min(job.submitted, job.settled + job.most_open)
+            if not absence.starts or last > absence.starts[-1][0]:
+                absence.starts.append((last, clock))
+        if absence:
+            absence.seen_at = clock
+
+    def most_open(self, job: Job, number: int, tag: str, need: Need, clock: float) -> float:
+        """Before that round. `tag` is one of its panel's, or "" if it has none."""
         spec = job.spec.by_tag[tag] if tag else job.spec
         if self._fleet.total(need).able >= spec.floor_count:
             self._ends.pop((job.id, tag), None)
@@ -29,9 +63,37 @@ class Restarts:
         if (job.id, tag) not in self._ends and self._had_workers(job):
             self._ends = {key: end for key, end in self._ends.items() if key[0] in self._jobs}
             self._ends[job.id, tag] = clock + LONGEST_GRACE_S + spec.patience_s
-        if self._fleet.is_away(spec, need):
+        ends = self._ends.get((job.id, tag), -math.inf)
+        if (started := self.start_of(job, number, clock)) == clock and self._fleet.is_away(spec, need):
             return 1
-        return RESTART_ROUNDS if clock < self._ends.get((job.id, tag), -math.inf) else math.inf
+        is_early = started > clock - spec.deadline and (clock < ends or self._has_lost_all(job))
+        return RESTART_ROUNDS if is_early else math.inf
+
+    def start_of(self, job: Job, number: int, clock: float) -> float:
+        """Of that round, if it opens now."""
+        if (absence := self._absence(job, clock)) is None:
+            return clock
+        while absence.starts and absence.starts[0][0] <= job.opened:
+            absence.starts.popleft()
+        since = next((at for last, at in absence.starts if number <= last), clock)
+        return min(clock, max(since, absence.paced_until, job.next_start, clock - job.spec.deadline))
+
+    def opened(self, job: Job, started: float) -> None:
+        if job.spec.rate and (absence := self._absences.get(job.id)):
+            absence.paced_until = started + job.spec.fanout / job.spec.rate
+
+    def _absence(self, job: Job, clock: float) -> _Absence | None:
+        absence = self._absences.get(job.id)
+        return (
+            absence
+            if absence and absence.spec is job.spec and clock < absence.seen_at + UNWATCHED_S
+            else None
+        )
+
+    def _has_lost_all(self, job: Job) -> bool:
+        """Of any version or tag. A job that is slowed starts few rounds anyway."""
+        has_none = not (self._fleet.total(job.spec.need).able or self._fleet.throttles.is_slowed(job.id))
+        return has_none and self._had_workers(job)
 
     def _had_workers(self, job: Job) -> bool:
         """By the log alone, so that neither a pause nor a new leader forgets it.
