@@ -21,13 +21,6 @@ def test_a_node_that_is_cut_from_its_few_workers_keeps_their_seats():
 
 
 @pytest.mark.slow
-@known("the leader counts a worker as awaited for longer than the checker can explain")
-def test_an_input_waits_for_a_worker_only_while_its_patience_runs():
-    shows("an input waited" in (found := findings(6004217, mix="gentle")))
-    assert not found
-
-
-@pytest.mark.slow
 @known("a gateway counts its silent workers whether or not they have had seats")
 def test_a_silent_worker_keeps_only_its_own_seat_unknown():
     shows("its unknown seats" in (found := findings(0, workload="overlapping")))

@@ -61,6 +61,17 @@ def test_a_queue_starts_once_its_workers_patience_has_run_out():
     assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 9
 
 
+@pytest.mark.parametrize("fault", [lose_their_gateway, send_them_away])
+def test_no_input_waits_for_workers_that_have_come_back(fault):
+    bench = Bench(fanout=4, floor=1.0)
+    workers = bench.hire("aaa", work_s=0, slots=4)
+    bench.submit(key="first")
+    fault(bench, workers)
+    bench.run(0.3)
+    bench.submit(key="second")
+    assert bench.shards[1].machine.jobs[1].opened == 2
+
+
 def drain(bench, workers):
     for worker in workers:
         worker.core.drain(bench.now)

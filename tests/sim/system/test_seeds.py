@@ -124,3 +124,9 @@ def test_a_seed_replays_exactly_in_another_process():
     )
     assert seen.outcomes
     assert replay.stdout == f"{seen.seals} {seen.outcomes}\n"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "mix"), [(6004217, "gentle"), (5004063, "gentle"), (6006191, "outages")])
+def test_an_input_waits_for_a_worker_only_while_its_patience_runs(seed, mix):
+    simulate(seed, mix=mix)

@@ -239,13 +239,14 @@ class Sessions:
         return list(self._rolls_until)
 
     def awaited(self, need: Need, patience: float) -> float:
-        """At most so many such workers are out of reach, and may be back."""
+        """At most so many such workers are out of reach, and may be back. Counts include those that are."""
+        ran_out = self.hearing.ran_out(patience, self.outlook.greeted)
+        if (named := self._missing.workers(need, ran_out, ran_out)) is not None:
+            return len(named)
         if self.outlook.greeted < self._lost_at + grace_s(patience):
             return math.inf
         unsure = sum(session.offers(need).unsure for session in self)
-        counted = unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
-        ran_out = self.hearing.ran_out(patience, self.outlook.greeted)
-        return max(counted, len(self._missing.workers(need, ran_out, ran_out) or ()))
+        return unsure + self.excused(need, grace_s(patience)) + self.unheard(need, patience)
 
     def missing(self, need: Need, patience: float) -> set[int] | None:
         """The ids of such workers that would still be awaited if they had seats. None if it cannot tell."""
