@@ -177,12 +177,16 @@ def test_rounds_that_only_a_free_judge_runs_seal_on_time():
     assert [seal.status for seal in bench.seals] == ["short"] * 200
 
 
-def test_a_periodic_job_at_its_rate_runs_the_rounds_that_opened_with_no_worker():
-    bench = Bench(input=0, fanout=2, every=0.5, rate=4, deadline=15)
-    bench.run(3)
-    bench.hire("ab", work_s=0)
-    bench.run(1)
-    assert len(bench.seals) > 6 and {seal.status for seal in bench.seals} == {"complete"}
+@pytest.mark.parametrize("rate", [4, 6, 20])
+@pytest.mark.parametrize("after_s", [0, 0.15, 0.3])
+def test_a_periodic_job_runs_the_rounds_that_opened_with_no_worker_at_its_rate(rate, after_s):
+    bench = Bench(input=0, fanout=2, every=0.5, rate=rate, deadline=15)
+    bench.run(after_s)
+    older = bench.shards[1].machine.jobs[1].opened if rate == 4 else 0  # its schedule leaves these nothing
+    workers = bench.hire("ab", work_s=0)
+    bench.run(16)
+    assert busiest_second(sorted(task.starts for each in workers for task in each.tasks)) <= rate + 2
+    assert len(bench.seals) > 30 and {seal.status for seal in bench.seals[older:]} == {"complete"}
 
 
 def test_rounds_that_opened_with_no_worker_get_theirs_at_the_rate():

@@ -26,7 +26,7 @@ class _Line:
     """One job's rounds that need the same workers, by their keys."""
 
     held: dict[int, Bitmap] = field(default_factory=dict)
-    order: list[tuple[bool, int]] = field(default_factory=list)  # a heap of those, the begun ones first
+    order: list[tuple[int, int]] = field(default_factory=list)  # a heap of those, by `_place`
     let_go: dict[int, Bitmap] = field(default_factory=dict)  # seats that have yet to get slots
     given: Counter[Need] = field(default_factory=Counter)  # all the seats that it has let go
 
@@ -70,7 +70,7 @@ class LateSeats:
         if held := seats & ~open_round.admitted:
             line = self._lines.setdefault((job_of(key), open_round.need), _Line())
             if key not in line.held:
-                heapq.heappush(line.order, (not open_round.admitted, key))
+                heapq.heappush(line.order, (_place(open_round), key))
             line.held[key] = held
             self._fleet.throttles.behind.add(job_of(key))
         return held
@@ -101,9 +101,8 @@ class LateSeats:
             if open_round := self._rounds.awake.get(key := line.order[0][1]):
                 wanted = _by_need(open_round, seats := line.held[key])
                 has_room = all(unplaced[need] < max(1, self._fleet.total(need).room[-1]) for need in wanted)
-                if not (has_room and self._can_afford(job, line, open_round)) or rates.holds_seats(
-                    job, clock
-                ):
+                is_paced = rates.holds_seats(job, open_round.round.number, clock)
+                if is_paced or not (has_room and self._can_afford(job, line, open_round)):
                     return
                 _admit(open_round, open_round.admitted | seats)
                 line.let_go[key] = line.let_go.get(key, 0) | seats
@@ -133,6 +132,12 @@ class LateSeats:
             self._unseen.discard(key)
             return 0
         return seats if key in self._unseen else seats & self._rounds.awake[key].seats.queued
+
+
+def _place(open_round: OpenRound) -> int:
+    """A periodic job's rate may never have room for its older rounds, so the latest goes first."""
+    round_ = open_round.round
+    return -round_.number if round_.spec.every and round_.spec.rate else not open_round.admitted
 
 
 def _admit(open_round: OpenRound, seats: Bitmap) -> None:

@@ -53,9 +53,9 @@ class Rates:
         """Whether its next round must wait."""
         return bool(job.spec.rate) and self._meter(self._openings, job, clock).holds(clock)
 
-    def holds_seats(self, job: Job, clock: float) -> bool:
-        """A periodic job's schedule may take all of its rate, and would leave none for these."""
-        is_paced = bool(job.spec.rate) and job.spec.every is None
+    def holds_seats(self, job: Job, number: int, clock: float) -> bool:
+        """Of that round. A periodic job's latest goes by its schedule, and the others get what is left."""
+        is_paced = bool(job.spec.rate) and (job.spec.every is None or number < job.opened)
         return is_paced and self._meter(self._seats, job, clock).holds(clock)
 
     def opened(self, job: Job, tasks: int, clock: float) -> None:
