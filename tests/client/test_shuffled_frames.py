@@ -34,6 +34,13 @@ def test_an_index_of_text_or_one_that_the_user_names_is_kept(tmp_path):
     assert inputs_of(saved(tmp_path, "a", [7]), key_field=INDEX) == {"7": {"text": "a", INDEX: 7}}
 
 
+def test_an_index_of_periods_is_kept_though_it_is_stored_as_whole_numbers(tmp_path):
+    period = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": '{"freq": "M"}'}
+    schema = pyarrow.schema([("text", "string"), pyarrow.field(INDEX, "int64", metadata=period)])
+    pyarrow.parquet.write_table(pyarrow.table([["a"], [600]], schema=schema), tmp_path / "a.parquet")
+    assert list(inputs_of(tmp_path / "a.parquet").values()) == [{"text": "a", INDEX: "2020-01"}]
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("options", [[], ["--key", "text"]], ids=["hashed", "keyed"])
 @pytest.mark.parametrize("was_numbered", [False, True], ids=["in order", "by an earlier release"])

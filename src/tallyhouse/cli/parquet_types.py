@@ -25,7 +25,7 @@ def range_indexes(table: Any) -> dict[str, list[int]]:
 def row_numbers(table: Any) -> list[str]:
     """The columns in which pandas stores those numbers, once a frame has been shuffled or filtered."""
     unnamed = (field for field in table.schema if re.fullmatch(r"__index_level_\d+__", field.name))
-    return [field.name for field in unnamed if pyarrow.types.is_integer(field.type)]
+    return [each.name for each in unnamed if pyarrow.types.is_integer(each.type) and not _extension(each)[0]]
 
 
 def stored(column: Any) -> Any:
