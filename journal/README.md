@@ -549,3 +549,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [900](bug-900-silent-review.md) | An upgrade could pass over a replica that was still checking its log, and advised giving up data |
 | [921](bug-921-paced-behind-the-gil.md) | Pacing made a busy worker's large results late |
 | [1120](bug-1120-period-index-dropped.md) | A frame's index of periods was dropped as row numbers |
+| [1121](bug-1121-model-with-date-and-binary.md) | A model with a date beside binary data was refused |

@@ -37,6 +37,7 @@ _DTYPES = {
 }
 _LEAVES = frozenset({type(None), bool, float, str, bytes})
 _DECODED_LEAVES = _LEAVES | {int}
+_BINARY = bytes | bytearray | memoryview | np.ndarray | np.generic
 _NAN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
 _NO_WORD = bytes(8)
 _pack_float = struct.Struct("<d").pack
@@ -185,7 +186,8 @@ def _lower_model(model: Any, depth: int) -> Any:
         return _lower(fields, depth)
     except TypeError as error:
         try:
-            return _lower(_sendable(fields, model.model_dump(mode="json")), depth)
+            as_json = model.model_dump(mode="json", exclude=_binary_places(fields))
+            return _lower(_sendable(fields, as_json), depth)
         except ValueError:
             raise error from None
 
@@ -194,6 +196,7 @@ def _sendable(part: Any, as_json: Any) -> Any:
     """A part of a model, in its JSON form only where it has no other. Sets are sorted."""
     with contextlib.suppress(TypeError):
         return decode(encode(_with_sorted_sets(part)))
+    as_json = _with_binary(part, as_json)
     if isinstance(part, dict) and isinstance(as_json, dict) and len(part) == len(as_json):
         items = map(part.get, as_json) if part.keys() == as_json.keys() else part.values()
         return dict(zip(as_json, map(_sendable, items, as_json.values()), strict=True))
@@ -203,7 +206,36 @@ def _sendable(part: Any, as_json: Any) -> Any:
         if any(map(_has_set, part)):
             raise TypeError("cannot encode a set that holds both sets and dates or the like: use lists")
         return _in_order(as_json)
+    if _binary_places(part):
+        raise TypeError("cannot encode bytes or arrays in a model whose JSON form has another shape")
     return as_json
+
+
+def _binary_places(part: Any) -> dict[Any, Any]:
+    """Where its bytes and NumPy values are, as pydantic's `exclude` takes it. They may have no JSON form."""
+    items = part.items() if isinstance(part, dict) else enumerate(part if type(part) in (list, tuple) else ())
+    is_binary = {
+        key: True if isinstance(item, _BINARY) and _keeps_key(part, key) else _binary_places(item)
+        for key, item in items
+    }
+    return {key: places for key, places in is_binary.items() if places}
+
+
+def _keeps_key(part: Any, key: Any) -> bool:
+    return isinstance(key, str) or not isinstance(part, dict)
+
+
+def _with_binary(part: Any, as_json: Any) -> Any:
+    """A JSON form, with those of the part's own items put back that `_binary_places` kept out."""
+    places = _binary_places(part)
+    if not (places and isinstance(as_json, dict | list) and len(as_json) < len(part)):
+        return as_json
+    is_dict = isinstance(as_json, dict)
+    items = list(as_json.items() if isinstance(as_json, dict) else as_json)
+    for index, key in enumerate(part if isinstance(part, dict) else range(len(part))):
+        if places.get(key) is True:
+            items.insert(index, (key, part[key]) if is_dict else part[key])
+    return dict(items) if is_dict else items
 
 
 def _has_set(part: Any) -> bool:

@@ -56,3 +56,21 @@ def test_a_models_sets_are_the_same_in_every_run():
     assert sent["extra"] == [words, list(map(str, days)), [words]]
     with pytest.raises(TypeError, match="use lists"):
         encode(Grade(score=1, extra={(days[0], frozenset(words))}))
+
+
+class Scan(pydantic.BaseModel):
+    image: bytes
+    day: datetime.date
+    pages: list[Grade]
+
+    @pydantic.field_serializer("day", when_used="json")
+    def _year(self, day):
+        return day.year
+
+
+@pytest.mark.parametrize("binary", [b"\x89PNG", np.arange(3), np.float32(0.5)], ids=type)
+def test_dates_and_sets_go_beside_what_has_no_json_form(binary):
+    day = datetime.date(2020, 1, 2)
+    scan = Scan(image=b"\xff", day=day, pages=[Grade(score=1, extra=[binary, day, {"a": binary}, {2, 1}])])
+    page = {"score": 1.0, "verdict": "pass", "extra": [binary, "2020-01-02", {"a": binary}, [1, 2]]}
+    assert encode(scan) == encode({"image": b"\xff", "day": 2020, "pages": [page]})
