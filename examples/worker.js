@@ -20,6 +20,8 @@ const BEAT_MS = 250, SILENT_MS = 1500, GRACE_MS = 7000;
 const CONNECT_MS = 450; // for TCP alone
 const FIRST_PATIENCE_MS = 900, MOST_PATIENCE_MS = 1800; // for TLS and a welcome, shared by the nodes that may be frozen
 const FIRST_PAUSE_MS = 300, MOST_PAUSE_MS = 600, MOVE_PAUSE_MS = 20; // at most, between two attempts
+const RACE_MS = 3000, RACE_GAP_MS = 150; // see `race`
+const BALANCED_REFUSALS = 20; // that are final, where one address may lead to any node
 
 // As much MessagePack as this worker needs.
 
@@ -111,6 +113,8 @@ const refusers = new Set();
 let nodes = listed, node, socket, beat, identity = Buffer.alloc(0);
 let welcomed = false, draining = false, done = 0, busy = 0, received = 0;
 let failedNodes = [], failures = 0; // the nodes in the order in which they last failed, and the failures since a welcome
+let isBalanced = Object.keys(listed).length === 1; // until a welcome shows that the one entry is a node's
+let echoes = false, raceUntil = 0;
 
 const keyOf = (ticket) => ticket.toString("hex", 0, 8);
 
@@ -177,6 +181,9 @@ function onWelcome(welcome) {
   identity = Buffer.from(welcome.identity);
   const stillListed = Object.entries(listed).filter(([name, address]) => !welcome.former?.[name]?.includes(address));
   nodes = { ...listed, ...welcome.nodes, ...Object.fromEntries(stillListed) };
+  isBalanced &&= !(Object.keys(listed)[0] in welcome.nodes);
+  if (isBalanced) nodes = Object.fromEntries(Object.keys(nodes).map((name) => [name, Object.values(listed)[0]]));
+  echoes = welcome.echoes;
   refusers.clear();
   failures = 0;
   if (welcomed) return;
@@ -188,10 +195,13 @@ function onWelcome(welcome) {
   for (const task of held) if (task.frame) send(task.frame);
 }
 
+// Returns whether to dial again at once.
 function onReject({ error, message }) {
   console.error(`node ${node}: ${message}`);
-  if (error !== "Overloaded" && error !== "Unavailable") refusers.add(node);
-  if (2 * refusers.size > Object.keys(nodes).length) process.exit(1);
+  if (error === "Overloaded" || error === "Unavailable") return false;
+  refusers.add(isBalanced ? refusers.size : node);
+  if (isBalanced ? refusers.size >= BALANCED_REFUSALS : 2 * refusers.size > Object.keys(nodes).length) process.exit(1);
+  return isBalanced;
 }
 
 // One that has never failed, at random, or else the longest untried. So a frozen node is dialled once in each pass.
@@ -208,15 +218,43 @@ function patienceMs() {
   return (failures < count ? FIRST_PATIENCE_MS : MOST_PATIENCE_MS) / mayBeFrozen;
 }
 
-function connect(wanted) {
-  node = chooseNode(wanted);
+function dial() {
   const [, host, port] = nodes[node].match(/^\[?(.*?)\]?:(\d+)$/);
   const where = { host, port: Number(port) + 2 };
-  socket = usesTls(nodes[node]) ? tls.connect({ ...where, ca, checkServerIdentity }) : net.connect(where);
+  return usesTls(nodes[node]) ? tls.connect({ ...where, ca, checkServerIdentity }) : net.connect(where);
+}
+
+function connect(wanted) {
+  node = chooseNode(wanted);
+  done = 0;
+  if (performance.now() < raceUntil) race();
+  else use(dial());
+}
+
+// A load balancer may lead back to the node that went silent. So dial again and again, until a node echoes a BEAT.
+function race() {
+  const runners = [];
+  const starter = setInterval(() => (performance.now() < raceUntil ? start() : finish(dial())), RACE_GAP_MS);
+  function start() {
+    const runner = dial().on("error", () => {});
+    runners.push(runner);
+    runner.once("data", (echo) => finish(runner, echo)).write(frame([BEAT]));
+  }
+  function finish(winner, echo) {
+    clearInterval(starter);
+    for (const runner of runners) if (runner !== winner) runner.destroy();
+    use(winner, echo);
+  }
+  start();
+}
+
+// `rest` is what has been read from the connection already.
+function use(connection, rest = Buffer.alloc(0)) {
+  socket = connection;
   socket.setNoDelay(true);
 
   const dialledAt = performance.now();
-  let rest = Buffer.alloc(0), moveTo, giveUp, hasGivenUp = false;
+  let moveTo, giveUp, hasGivenUp = false;
   function giveUpAfter(ms) {
     clearTimeout(giveUp);
     giveUp = setTimeout(() => {
@@ -224,7 +262,7 @@ function connect(wanted) {
       socket.destroy();
     }, ms);
   }
-  giveUpAfter(CONNECT_MS);
+  giveUpAfter(socket.connecting ? CONNECT_MS : patienceMs());
   socket.on("connect", () => giveUpAfter(patienceMs()));
   socket.on("error", (error) => console.error(`node ${node}: ${error.message}`));
   socket.on("close", () => {
@@ -234,6 +272,7 @@ function connect(wanted) {
     const pauseMs = Math.random() * (moveTo ? MOVE_PAUSE_MS : Math.min(FIRST_PAUSE_MS * failures, MOST_PAUSE_MS));
     const spentMs = welcomed ? 0 : performance.now() - dialledAt; // a failed attempt counts toward the pause
     const onlyBroke = welcomed && !hasGivenUp; // so this node may be well, while another is frozen
+    if (welcomed && hasGivenUp && isBalanced && echoes) raceUntil = performance.now() + RACE_MS;
     welcomed = false;
     setTimeout(connect, Math.max(0, pauseMs - spentMs), moveTo ?? (onlyBroke ? [node] : []));
   });
@@ -247,13 +286,12 @@ function connect(wanted) {
       if (type === WELCOME) onWelcome(unpack(payload));
       if (type === TASKS) unpack(payload.subarray(22 * count)).forEach((offer, i) => onTask(payload.subarray(22 * i, 22 * i + 22), offer));
       if (type === OUTCOMES) for (let at = 0; at < payload.length; at += 16) onOutcome(payload.subarray(at, at + 16));
-      if (type === REJECT) onReject(unpack(payload));
+      if (type === REJECT && onReject(unpack(payload))) moveTo = [];
       if (type === MOVE) moveTo = unpack(payload);
       if (type === REJECT || type === MOVE) socket.destroy();
     }
   });
 
-  done = 0;
   received = busy;
   socket.write(frame([HELLO, pack({
     protocol: 1,

@@ -550,3 +550,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [921](bug-921-paced-behind-the-gil.md) | Pacing made a busy worker's large results late |
 | [1120](bug-1120-period-index-dropped.md) | A frame's index of periods was dropped as row numbers |
 | [1121](bug-1121-model-with-date-and-binary.md) | A model with a date beside binary data was refused |
+| [1122](bug-1122-example-worker-behind-a-balancer.md) | The JavaScript worker lost its seats behind a load balancer |

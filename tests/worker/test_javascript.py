@@ -1,18 +1,21 @@
 """The example worker in JavaScript keeps its seats through a lost connection and a frozen node."""
 
 import contextlib
+import select
 import shutil
 import time
 from pathlib import Path
 
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse import timers, values
 from tallyhouse.config.profile import write_profile
 from tallyhouse.wire import worker as wire
+from tallyhouse.wire.frames import HEADER, frame
 from tests.worker.hosts import running
-from tests.worker.scripted import Gateway, outcomes, rows_in, tasks
+from tests.worker.scripted import Gateway, outcomes, rows_in, tasks, welcome
 
 JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 WORDS = {"handler": "words", "input": {"text": "two words"}}
@@ -71,3 +74,33 @@ def test_what_is_no_number_is_an_error_and_not_a_score(gateway, profile, tmp_pat
         for origin, given in enumerate([{}, {"score": None}, {"score": "6"}, {"score": True}], 1):
             assert b"must return a number" in gateway.ask(origin, given)[1]
         assert gateway.ask(9, {"score": 0}) == (values.FLOAT, 0)
+
+
+@contextlib.contextmanager
+def behind_a_balancer(gateway, tmp_path):
+    """The gateway stands for the balancer. Yields a listener at the nodes' own address."""
+    with contextlib.closing(Gateway()) as node:
+        write_profile(tmp_path / "js.toml", replace(gateway.profile, nodes={"balancer": gateway.address}))
+        nodes = dict.fromkeys("abc", node.address)
+        with running("node", JS_WORKER, tmp_path / "js.toml"):
+            gateway.accept(welcome(nodes, echoes=True))
+            next_write(gateway)
+            yield node.listener
+
+
+def test_behind_a_balancer_it_dials_nothing_else_and_outlasts_a_stale_backend(gateway, tmp_path):
+    refusal = frame(wire.REJECT, encode({"error": "Unauthorized", "message": "another cluster's token"}))
+    with behind_a_balancer(gateway, tmp_path) as nodes:
+        for _ in range(8):
+            gateway.accept(refusal)
+        assert not select.select([nodes], [], [], 0)[0]
+
+
+def test_it_races_a_balancers_connections_that_lead_to_the_silent_node(gateway, tmp_path):
+    with behind_a_balancer(gateway, tmp_path), contextlib.ExitStack() as stack:
+        gateway.beating = False
+        first, *others = (stack.enter_context(gateway.listener.accept()[0]) for _ in range(4))
+        assert [each.recv(100) for each in (first, *others)] == [frame(wire.BEAT)] * 4
+        first.sendall(frame(wire.BEAT))
+        assert HEADER.unpack_from(first.recv(1000))[1] == wire.HELLO
+        assert [each.recv(100) for each in others] == [b""] * 3
