@@ -7,16 +7,19 @@ from collections import Counter
 from pathlib import Path
 
 import check_calls
+import check_closing
 import check_cluster
 import check_seals
+import check_seats
 from plants import PLANTS
 from record import Record, read_events
 
 
 def checked(folder, events):
     rec = Record(folder, events)
-    for check in check_seals.CHECKS + check_calls.CHECKS + check_cluster.CHECKS:
-        check(rec)
+    for module in check_seals, check_seats, check_closing, check_calls, check_cluster:
+        for check in module.CHECKS:
+            check(rec)
     return rec
 
 

@@ -144,7 +144,7 @@ def logs(rec):
 
 
 def finished(rec):
-    if not rec.events["finished"] or not rec.counts["receipts"]:
+    if not rec.events["finished"] or not (rec.counts["receipts"] or len(rec.events["expect"]) > 100):
         rec.flag("the run did not finish", rec.until)
 
 

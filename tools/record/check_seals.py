@@ -119,6 +119,10 @@ def outcomes(rec):
             elif o["state"] == "counted":
                 if holder != (worker, seat, o["to"]):
                     rec.flag("R1 a receipt is not in its seal", o["t"], o, holder)
+            elif o["why"] == "cancelled" and runs and runs[-1]["t"] > o["t"] - 0.05:
+                rec.counts["seats that a worker was given back"] += (
+                    1  # the task that was stopped had no result
+                )
             elif holder and holder[0] == worker:
                 rec.flag("R2 refused but counted", o["t"], o, story(rec, rec.seals[j, r]))
             elif is_untrue(rec, o, runs, holder, held.get((j, r, worker))):

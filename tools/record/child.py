@@ -7,7 +7,9 @@ import sys
 
 import loads
 import readers
+import seating
 import uvloop
+from arithmetic import arithmetic
 from driver import drive
 from events import open_log
 from network import proxy
@@ -17,6 +19,8 @@ from workers import fleet
 
 _STEADY = [loads.periodic, loads.bulk, loads.long_tasks, loads.limits, loads.spool, loads.short_keep]
 _OTHERS = [loads.brim, loads.ballast, readers.live, readers.registers, readers.web, tangle, operators]
+_OTHERS += [seating.attempts, seating.patience, seating.benching, seating.closing, seating.stragglers]
+_OTHERS += [seating.medley, arithmetic]
 LOADS = {f.__name__: f for f in _STEADY + _OTHERS}
 
 

@@ -6,6 +6,7 @@ import logging
 import ssl
 import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic as now
 
@@ -18,7 +19,7 @@ import tallyhouse as th
 ERRORS = (th.TallyhouseError, TimeoutError)
 SEAT_STATES = ["fresh", "owed", "silent", "failed", "unoffered"]
 FIELDS = [*SEAT_STATES, "key", "status", "closed_by", "fanout", "floor", "quorum", "late", "waiting"]
-FIELDS += ["unknown", "started", "elapsed", "deadline", "skipped", "version", "cancelled"]
+FIELDS += ["unknown", "started", "elapsed", "deadline", "skipped", "version", "cancelled", "panel"]
 
 
 class Handle:
@@ -100,7 +101,7 @@ class Handle:
 
     async def describe(self, seal, rows):
         more, spec = {}, self.job.spec
-        if not seal.cancelled and (seal.round < 60 or seal.round % 25 == 0):
+        if not seal.cancelled and (seal.round < 60 or seal.round % 25 == 0 or "seats" in self.conduct):
             if spec.keep_inputs:
                 given = await seal.input()
                 more["asked"] = (given["pad"] or b"") == payloads.pad(given["i"], given["n"]) and given["i"]
@@ -108,6 +109,8 @@ class Handle:
                 more["seats"] = [seat | {"value": None} for seat in await seal.seats()]
         more |= {field: getattr(seal.record, field) for field in FIELDS}
         more["value"] = payloads.brief(self.conduct.get("kind", "sum"), seal.unchecked_value)
+        with suppress(th.ShortRound):
+            more["usable"] = seal.value is not None
         end = seal.sealed_at - time.time() + now()
         log("seal", j=self.j, r=seal.round, digest=seal.digest[:16], rows=rows, end=end, **more)
 

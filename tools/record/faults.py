@@ -66,14 +66,14 @@ class Faults:
         note = await getattr(self, kind)(who, o.longer + draw.choice([0.2, 0.5, 1, 1.6, 2.5, 4, 6.5]))
         return {"kind": kind, "reach": reach, "who": who, "note": note or "", "t0": t0, "t1": now()}
 
-    async def churn(self, until):
+    async def churn(self, fleets, until):
         """Kills, pauses and drains of workers, beside the other faults."""
-        names = ["c0", "c1", "c2"]
+        names, kinds = [fleet[0] for fleet in fleets], self.stage.options.churn.split(",")
         for n in itertools.count(len(names)):
             await asyncio.sleep(self.draw.uniform(3, 8))
             if now() > until:
                 return
-            at, what = self.draw.randrange(3), self.draw.choice(["kill", "pause", "term"])
+            at, what = self.draw.randrange(3), self.draw.choice(kinds)
             process = self.stage.fleets[names[at]]
             log("fleet", name=names[at], what=what)
             process.send_signal({"kill": SIGKILL, "pause": SIGSTOP, "term": SIGTERM}[what])
@@ -84,8 +84,8 @@ class Faults:
             else:
                 await asyncio.to_thread(process.wait)
                 log("fleet", name=names[at], what="gone")
-                names[at] = f"c{n}"
-                self.stage.fleet(names[at], 8, "churn", at % 2, "v1")
+                names[at] = f"{names[at][0]}{n}"
+                self.stage.fleet(names[at], *fleets[at][1:])
 
     # Processes
 

@@ -35,6 +35,10 @@ def plus(field, amount):
     return lambda e: {field: e[field] + amount}
 
 
+def respecified(**settings):
+    return lambda e: {"spec": e["spec"] | settings}
+
+
 def drop(_):
     return None
 
@@ -58,6 +62,21 @@ PLANTS = [
     Plant("S2", "seal", "full", COMPLETE, to(status="partial")),
     Plant("S4", "seal", "full#", where(r=2), to(silent=1)),
     Plant("S8", "seal", "decided", where(closed_by="decided"), to(owed=7)),
+    Plant("R10", "seal", "nobody", where(), to(usable=True)),
+    Plant("R13", "seal", "stream", where(), plus("end", -5)),
+    Plant("S5", "seal", "graced", where(fresh=6), to(unoffered=1)),
+    Plant("S7 R12", "seal", "fails", where(r=2), lambda e: {"fresh": 3, "end": e["end"] + 2}),
+    Plant("S9 closed before", "seal", "whole", where(), to(elapsed=1)),
+    Plant("S9 closed within", "seal", "graced", where(owed=1), plus("end", -0.7)),
+    Plant("S12 S15", "seal", "fails", where(), to(silent=1)),
+    Plant("S12 S30", "seal", "trickle", where(owed=3), to(owed=0)),
+    Plant("S16 too many", "job", "fails", where(), respecified(attempts=2)),
+    Plant("S16 S18", "job", "fails", where(), respecified(attempts=4)),
+    Plant("S19 S21", "benched", "", where(), to(w="b0-1")),
+    Plant("S25", "seal", "tags", COMPLETE, to(status="short")),
+    Plant("L1 late work passed", "seal", "trickle", where(r=3), plus("end", 3)),
+    Plant("L7", "job", "stream", where(), respecified(late="refuse")),
+    Plant("P6", "job", "retries", where(), lambda e: {"conduct": e["conduct"] | {"after": 1}}),
     Plant("S23", "run", "mixed", where(version="v1"), to(version="v2")),
     Plant("L3", "seal", "carry", COMPLETE, to(late=9)),
     Plant("N1 N2", "live", "", where(count=24), to(count=99)),
@@ -69,7 +88,7 @@ PLANTS = [
     Plant("C23", "seal", "small", COMPLETE, to(cancelled=True)),
     Plant("D12", "expect", "", where(got="same"), to(got="other")),
     Plant("D14", "call", "", where(op="read_deleted"), to(err=None)),
-    Plant("P4", "job", "small", where(), lambda e: {"spec": e["spec"] | {"rate": 20}}),
+    Plant("P4", "job", "small", where(), respecified(rate=20)),
     Plant("P9", "step", "hangs", where(), drop),
     Plant("P10", "held", "", where(), plus("t", 100)),
     Plant("W1 no", "outcome", "small", COUNTED, drop),

@@ -46,6 +46,7 @@ class Record:
             self.runs[end["v"]].update(how=end["how"], end=end["t"])
         self.of_round = grouped(self.runs.values(), "j", "r")
         self.of_task = grouped(self.runs.values(), "j", "w", "r", "s")
+        self.of_worker = grouped(self.runs.values(), "w")
         self._settings = {}
 
     def settings(self, j, name):

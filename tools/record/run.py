@@ -13,7 +13,7 @@ from child import LOADS
 from events import log, open_log
 from faults import Faults
 from record import read_events
-from stage import Stage
+from stage import CHURNED, Stage
 
 
 async def await_exit(name, process, seconds):
@@ -29,7 +29,8 @@ async def record(o, home):
         log("begin", until=until, options=vars(o))
         drivers = {name: stage.child("load", name, str(stage.dir), until) for name in o.loads.split(",")}
         await asyncio.sleep(8)
-        await asyncio.gather(faults.run(until - 8 - 2 * o.longer), faults.churn(until - 6))
+        churns = (faults.churn(fleets, until - 6) for fleets in CHURNED)
+        await asyncio.gather(faults.run(until - 8 - 2 * o.longer), *churns)
         for name, process in drivers.items():
             await await_exit(name, process, until - now() + 200)
         await stage.settled()
@@ -60,8 +61,11 @@ def parse_options():
     add("out")
     add("--loads", default=",".join(LOADS), help="default: %(default)s")
     add("--faults", default="", help="names from faults.py, with commas, or none; default: all that apply")
-    for name, default in {"nodes": 3, "replicas": 3, "shards": 2, "seconds": 120, "seed": 1}.items():
+    add("--churn", default="kill,pause,term", help="what befalls workers; default: %(default)s")
+    counts = {"nodes": 3, "replicas": 3, "shards": 2, "gateways": 1, "seconds": 120, "seed": 1}
+    for name, default in counts.items():
         add(f"--{name}", type=int, default=default, help="default: %(default)s")
+    add("--slots", type=int, default=48, help="of the small pools' workers; default: %(default)s")
     add("--longer", type=float, default=0, help="seconds to add to each fault")
     add("--hasty", type=float, default=0, help="odds that a fault comes before the last has healed")
     add("--relays", action="store_true", help="most workers go through two relays")

@@ -21,10 +21,13 @@ import tallyhouse as th
 from tallyhouse.node.ports import free_block
 from tallyhouse.testing import LocalCluster
 
-# Name, workers, handler, relay and version. Only the workers of "churn" are killed, paused and drained.
+# Name, workers, handler, relay and version. Those in CHURNED are killed, paused and drained.
 FLEETS = [("s0", 12, "steady", 0, ""), ("s1", 12, "steady", 1, ""), ("t0", 8, "tight", 1, "")]
 FLEETS += [("f0", 6, "full", None, "v1"), ("f1", 6, "full", 0, "v2"), ("w0", 63, "wide", 0, "")]
-FLEETS += [(f"c{n}", 8, "churn", n % 2, "v1") for n in range(3)]
+FLEETS += [("e0", 3, "few", None, ""), ("e1", 3, "few", 1, ""), ("b0", 5, "flawed", 0, "")]
+CHURNED = [[(f"c{n}", 8, "churn", n % 2, "v1") for n in range(3)]]
+CHURNED += [[(f"p{n}", 2, "pairs", relay, "") for n, relay in enumerate([None, None, 0])]]
+FLEETS += itertools.chain(*CHURNED)
 
 
 def die_with_parent():
@@ -58,9 +61,10 @@ class Stage:
 
     def fleet(self, name, count, handler, relay, version):
         way = f"{self.home}/relay{relay}.sock" if self.relays and relay is not None else ""
-        log("fleet", name=name, count=count, handler=handler, what="start")
+        slots = {"tight": 1, "few": self.options.slots, "pairs": self.options.slots}.get(handler, 48)
+        log("fleet", name=name, count=count, handler=handler, relayed=bool(way), what="start")
         self.fleets[name] = self.child(
-            "fleet", str(self.dir / "fleet.toml"), name, count, handler, way, version
+            "fleet", str(self.dir / "fleet.toml"), name, count, handler, way, version, slots
         )
 
     def relay(self, n, *more):
@@ -90,7 +94,7 @@ class Stage:
         o = self.options
         self.addresses = {name: self.address() for name in "abcdefg"[: o.nodes]}
         nodes = [f"--node={name}={address}" for name, address in self.addresses.items()]
-        layout = [f"--replicas={o.replicas}", "--gateways=1", *["--tls"] * o.tls]
+        layout = [f"--replicas={o.replicas}", f"--gateways={o.gateways}", *["--tls"] * o.tls]
         if await self.command(*founding, self.dir, *nodes, *layout):
             raise RuntimeError(f"{founding[0]} failed: see {self.out}/stderr.txt")
         while self.blocks:  # the cluster claims these ports itself

@@ -2,7 +2,8 @@
 
 An input may hold: `w`, the range of seconds for a step; `steps`, each with a spend and a save of `state`
 bytes; `kind` and `size` of the value; and the odds that a step is `slow` or will `hang`, or that a task is
-`bad` or asks to `retry`.
+`bad`, will `fail`, or asks to `retry` in `after` seconds.
+`first` overrides these for each fleet's first worker.
 """
 
 import asyncio
@@ -24,8 +25,7 @@ def seconds(order):
     )
 
 
-async def take_steps(task, v, fleet_name):
-    order = task.input
+async def take_steps(task, order, v, fleet_name):
     if "steps" not in order:
         await asyncio.sleep(seconds(order))
     for step in range(task.saved[1] + 1 if task.saved else 1, order.get("steps", 0) + 1):
@@ -35,9 +35,8 @@ async def take_steps(task, v, fleet_name):
         await asyncio.sleep(seconds(order))
 
 
-def make_worker(profile, fleet_name, n, handler, relay, version):
+def make_worker(profile, fleet_name, n, handler, relay, version, slots):
     me = f"{fleet_name}-{n}"
-    slots = 1 if handler == "tight" else 48
     worker = th.Worker(
         profile, name=me, slots=slots, relay=relay, tags=["xy"[n % 2]], zone=f"z{n % 3}", grace=3
     )
@@ -45,7 +44,7 @@ def make_worker(profile, fleet_name, n, handler, relay, version):
 
     @worker.handler(handler, version=version or None)
     async def work(task):
-        order, v, state = task.input, uid(), task.saved
+        order, v, state = task.input | ({} if n else task.input.get("first", {})), uid(), task.saved
         askers[task.job, task.round, task.seat].add(order["j"])
         whole = (order["pad"] or b"") == pad(order["i"], order["n"])
         whole &= not state or state[2] == pad(state[0] + state[1], order.get("state", 0))
@@ -58,17 +57,20 @@ def make_worker(profile, fleet_name, n, handler, relay, version):
         }
         log("run", v=v, whole=whole, saved=state and state[:2], attempt=task.attempt, **seat, **asked)
         try:
-            await take_steps(task, v, fleet_name)
+            await take_steps(task, order, v, fleet_name)
         except asyncio.CancelledError:
             log("end", v=v, how="cancelled")
             raise
         how = "retry" if random.random() < order.get("retry", 0) else "value"
         if random.random() < order.get("bad", 0):
             how = random.choice(["handler_error", "abstained", "wrong_type"])
+        if random.random() < order.get("fail", 0):
+            how = "handler_error"
         log("end", v=v, how=how)
         match how:
             case "retry":
-                raise th.Retry(after=0.05)
+                task.input["pad"] = "spoilt"  # the next run must get the input as it was sent
+                raise th.Retry(after=order.get("after", 0.05))
             case "abstained":
                 raise th.Abstain()
             case "wrong_type" if order.get("kind") != "list":
@@ -86,7 +88,7 @@ def make_worker(profile, fleet_name, n, handler, relay, version):
     return worker
 
 
-async def fleet(profile, name, count, handler, relay, version):
+async def fleet(profile, name, count, handler, relay, version, slots):
     await asyncio.gather(
-        *(make_worker(profile, name, n, handler, relay, version).serve() for n in range(count))
+        *(make_worker(profile, name, n, handler, relay, version, slots).serve() for n in range(count))
     )
