@@ -27,20 +27,23 @@ def patience_of(spec):
 
 def absences(rec, fleet):
     """What befell it, from when, and until when."""
-    for e, then in itertools.pairwise([*rec.fleets[fleet], {"t": math.inf}]):
+    for e, then in itertools.pairwise([*rec.fleets.get(fleet, []), {"t": math.inf}]):
         if e["what"] in ("kill", "term", "pause"):
             yield e["what"], e["t"], then["t"] if e["what"] == "pause" else math.inf
 
 
 def may_be_given_up(rec, fleet, s, spec):
     """Whether its workers were unheard for long enough, at some time in the round."""
+    if fleet not in rec.fleets:  # a load's own workers
+        return True
     patience, is_relayed = patience_of(spec), rec.fleets[fleet][0]["relayed"]
     waits = {"term": 0, "pause": patience, "kill": 0 if is_relayed else min(3, patience)}
     for what, a, b in absences(rec, fleet):
         back = b + (3 if rec.faults_in(a, b) else NEWS_S)
         if back > s["start"] and min(back, s["end"]) > a + waits[what] - BEAT_S:
             return True
-    return False
+    cuts = (f for f in rec.faults_in(s["start"], s["end"]) if f["kind"] == "relay_cut" and is_relayed)
+    return any(s["end"] > f["t0"] + max(3, patience) - BEAT_S for f in cuts)
 
 
 def may_be_benched(rec, worker, a, b, deadline=0):

@@ -69,7 +69,7 @@ PLANTS = [
     Plant("S9 closed before", "seal", "whole", where(), to(elapsed=1)),
     Plant("S9 closed within", "seal", "graced", where(owed=1), plus("end", -0.7)),
     Plant("S12 S15", "seal", "fails", where(), to(silent=1)),
-    Plant("S12 S30", "seal", "trickle", where(owed=3), to(owed=0)),
+    Plant("S12 S30", "seal", "graced", where(owed=2), to(owed=0)),
     Plant("S16 too many", "job", "fails", where(), respecified(attempts=2)),
     Plant("S16 S18", "job", "fails", where(), respecified(attempts=4)),
     Plant("S19 S21", "benched", "", where(), to(w="b0-1")),

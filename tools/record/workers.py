@@ -35,7 +35,7 @@ async def take_steps(task, order, v, fleet_name):
         await asyncio.sleep(seconds(order))
 
 
-def make_worker(profile, fleet_name, n, handler, relay, version, slots):
+def make_worker(profile, fleet_name, n, handler, relay, version, slots=48):
     me = f"{fleet_name}-{n}"
     worker = th.Worker(
         profile, name=me, slots=slots, relay=relay, tags=["xy"[n % 2]], zone=f"z{n % 3}", grace=3
