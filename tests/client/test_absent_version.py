@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.client.test_questions import ITEMS, gives, grades, panel, raises, release  # noqa: F401
+from tests.web.api import JOB, Api
 
 pytestmark = pytest.mark.slow
 # ruff: noqa: F811
@@ -38,3 +39,26 @@ def test_map_moves_to_a_sound_version_that_comes_later(crew, release):
     assert next(seals).status == "short"
     release("r1", gives(1))
     assert grades(list(seals)[-30:]) == {("r1", 1): 30}
+
+
+@pytest.mark.parametrize("call", ["enqueue", "batch"])
+def test_in_a_job_with_no_grade_it_waits_for_any_version_that_has_just_dropped_out(
+    shared, crew, release, call
+):
+    api, job, sound = Api(shared), panel(crew, deadline=20, paused=True), release("r1", gives(1))
+    release("r2", raises)
+    time.sleep(1)  # for the shard to count them
+    rounds = [{"key": key, "input": value} for key, value in ITEMS.items()]
+    calls = {
+        "enqueue": lambda: job.enqueue(ITEMS),
+        "batch": lambda: api("POST", JOB + "/batch", {"rounds": rounds}, job=job.name),
+    }
+    sound.leave()
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(calls[call])
+        time.sleep(0.5)
+        release("r1", gives(1))
+        done.result(30)
+    job.resume()
+    assert {job.seal(number, timeout=30).version for number in (9, 10)} == {"r1"}
+    assert grades(job.seal(number, timeout=30) for number in range(9, 61)) == {("r1", 1): 52}

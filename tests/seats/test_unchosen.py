@@ -13,9 +13,9 @@ from tests.replica.test_spools import paused_story, send
 from tests.seats.bench import FAIL, Bench
 
 
-def enqueue(bench, count):
-    for n in range(count):
-        call = Submit(job=1, input=values.encode(n), request=b"%d" % n, key=str(n), is_chosen=True)
+def enqueue(bench, count, first=0, **more):
+    for n in range(first, first + count):
+        call = Submit(job=1, input=values.encode(n), request=b"%d" % n, key=str(n), is_chosen=True, **more)
         bench.shards[1].leader.command(CheckedSubmit(call, 1 << 30), id)
 
 

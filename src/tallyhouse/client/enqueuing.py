@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tallyhouse import limits, values
 from tallyhouse.client.guesses import Guess
 from tallyhouse.client.items import Item, OnConflict
-from tallyhouse.client.versions import PROBES, lookup, on_trial, probe
+from tallyhouse.client.versions import PROBES, RECHECK_S, find_for_good, lookup, on_trial, probe
 from tallyhouse.client.window import Pair, item_of
 from tallyhouse.errors import Conflict, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED, JobInfo
@@ -30,7 +30,6 @@ from tallyhouse.wire.calls import (
 )
 
 WORKERS_WAIT_S = 3.0
-RECHECK_S = 0.1
 AHEAD_BATCHES = 64  # of an iterator, which it holds while it looks for a graded key to choose its version by,
 AHEAD_S = 10.0  # for about so long at most
 
@@ -162,7 +161,8 @@ class Enqueuer:
 
     async def _look_up(self, keys: list[str], has_more: bool) -> None:
         call = replace(lookup(self._model.job, keys, has_more), needs=self._model.needs)
-        self._found = await self._in_time()(call, Versions)
+        ask, has_waited = self._in_time(), self._found.may_gain
+        self._found = await (ask(call, Versions) if has_waited else find_for_good(ask, call))
 
     @property
     def _is_in_doubt(self) -> bool:

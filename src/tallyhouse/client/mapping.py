@@ -56,7 +56,7 @@ FIRST_BATCH_BYTES = 128 << 10  # which then follows the way to the cluster,
 BATCH_S = 1.0  # so that a batch takes about this long at most
 CALLS_AT_ONCE = 8  # for one batch of large inputs
 TRANSIT_S = 0.25  # of answers, for which the window has as many more inputs on their way
-READ_AHEAD = 240  # more of an iterator's keys, if its first are new and several versions are served,
+READ_AHEAD = 240  # more of an iterator's keys, if its first do not tell between several versions,
 READ_AHEAD_S = 2.0  # for which it waits so long at most
 LEAVE_S = 5.0  # to submit the inputs in hand, once the reader has gone
 
@@ -280,8 +280,8 @@ class Mapper:
         found = await self._find_versions()
         if self._rounds_before is None:
             self._rounds_before = found.submitted
-            if found.submitted and len(found.served) > 1 and not self._options.known_keys:
-                ends = monotonic() + READ_AHEAD_S * (found.stored == UNDECIDED)
+            if found.submitted and (found.served[1:] or found.is_tied) and not self._options.known_keys:
+                ends = monotonic() + READ_AHEAD_S * (found.stored == UNDECIDED or found.is_tied)
                 self.window.follow(0, READ_AHEAD)
                 self.wake()
                 while not self.window.must_wait and monotonic() < ends:

@@ -8,12 +8,14 @@ for no seal sends a few **probes** ahead, and gives them a few seconds.
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from time import monotonic
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from tallyhouse.errors import Expired, Overloaded, Unavailable
 from tallyhouse.model.job import JobInfo
+from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
     FIRST_KEYS,
@@ -29,6 +31,7 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.cursor import Cursor
 
 SAMPLE_KEYS = 1024
+RECHECK_S = 0.1
 PROBES = 8
 PROBING_S = 5.0  # in all
 BUSY_ROUNDS = 32  # unsettled ones, behind which probes would tell nothing in time
@@ -47,6 +50,16 @@ def sample_of(keys: Sequence[T]) -> list[T]:
 def lookup(job: int, keys: Sequence[str], has_more: bool) -> FindVersions:
     """For a run with these keys, or this sample of them. `has_more` says that it has yet to see others."""
     return FindVersions(job=job, keys=sample_of(keys), has_more=has_more or len(keys) >= SAMPLE_KEYS)
+
+
+async def find_for_good(ask: Ask, call: FindVersions) -> Versions:
+    """For a caller that cannot choose again later, and so waits a little for versions that may come back."""
+    ends = monotonic() + LONGEST_GRACE_S
+    while True:
+        found: Versions = await ask(call, Versions)
+        if not found.may_gain or monotonic() > ends:
+            return found
+        await asyncio.sleep(RECHECK_S)
 
 
 def on_trial(found: Versions) -> list[str | None]:

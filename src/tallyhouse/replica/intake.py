@@ -159,25 +159,23 @@ class Intake:
 
         others = Counter(await keys.sample_graders(self._archive, job) if call.has_more and not every else ())
         graders = sorted(graders_of(job, rounds), key=merit, reverse=True)
-        known = [version for version, _ in others.most_common()] or self._leader().fleet.awaited(
-            job, until + 1
-        )
-        await self._await_judges(job, call, graders or known)
+        known = graders or [version for version, _ in others.most_common()]
+        await self._await_judges(job, call, known or self._leader().fleet.awaited(job, until + 1))
         graded = {version: (first[version], every[version]) for version in every}
-        if served := self._leader().fleet.for_a_run(job, graded, others):
+        fleet = self._leader().fleet
+        if served := fleet.for_a_run(job, graded, others):
             settled = [asked for asked in rounds if asked.status != "unsealed"]
-            proven = graders_of(job, settled) + self._leader().fleet.proven(job, until + 1)
+            proven = graders_of(job, settled) + fleet.proven(job, until + 1)
             best, is_proven = served[0], served[0] in proven
             versions = Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
+            versions.is_tied = best in graded and graded[best] in map(graded.get, served[1:])
+            versions.may_gain = not is_proven and fleet.may_regain_rival(job)
             for key, some in found.items() if call.by_key else ():
                 versions.graders[key] = [each for each in keys_graded(job, [some], until) if each in served]
             return versions
         rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        unattributed = {asked.round for asked in rounds if questions.is_unattributed(asked)}
-        if sum(any(asked.round in unattributed for asked in some) for some in by_key) > every.total():
-            return Versions([], None, tags, submitted)
-        if every:
-            return Versions([], max(every, key=merit), tags, submitted)
+        if stored := questions.stored_versions(job, by_key, every):
+            return Versions([], max(stored, key=merit), tags, submitted, is_tied=len(stored) > 1)
         version = questions.version_of_shorts(job, rounds)
         if any(map(questions.is_unbound, rounds)):  # a closed job serves no version, but runs its queue
             version = self._leader().fleet.free_choices(job, job.spec)[0].version
@@ -325,6 +323,7 @@ class Intake:
                 if best.status in ("complete", "partial"):
                     self._leader().fleet.bad_inputs.note_graded(job.id)
                 return self._reuse(job, call, best, rounds, last.round, checked)
+            questions.check_not_closed_on_another(job, call, rounds)
         except _REFUSALS as error:
             return error
         if _was_short(call, rounds):

@@ -8,7 +8,7 @@ from msgspec.json import encode
 from msgspec.structs import asdict, replace
 
 from tallyhouse import limits
-from tallyhouse.client.versions import PROBES, Probed, lookup, on_trial, probe
+from tallyhouse.client.versions import PROBES, Probed, find_for_good, lookup, on_trial, probe
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import UNDECIDED, JobInfo
 from tallyhouse.model.notes import meta_bytes
@@ -78,7 +78,7 @@ async def _choose_version(
 async def _versions(x: Exchange, job: JobInfo, submits: list[Submit]) -> Versions:
     """Some are served, or one has grades stored."""
     call = lookup(job.id, [submit.key for submit in submits if submit.key], has_more=True)
-    found: Versions = await x.shard_of(job)(call, Versions)
+    found = await find_for_good(x.shard_of(job), call)
     if not found.served and (found.stored == UNDECIDED or not found.is_proven):
         raise Overloaded(
             f"job {job.name!r} has no live worker, so no version can be chosen for the batch. "

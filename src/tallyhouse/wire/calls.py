@@ -157,6 +157,8 @@ class Versions(Struct, array_like=True):
     submitted: int  # the job's highest round so far
     is_proven: bool = True  # the best has graded some of these keys, or the job's last, with no failure since
     graders: dict[str, list[str | None]] = {}  # by key: the served versions that have graded it
+    is_tied: bool = False  # another has graded as many of these keys, so further ones may change the best
+    may_gain: bool = False  # the best is not proven, and another version's workers may be reconnecting
 
 
 def new_requests(count: int) -> list[bytes]:

@@ -14,9 +14,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.errors import Conflict
+from tallyhouse.errors import Conflict, JobClosed
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, describe_version
-from tallyhouse.rounds.replicated.jobs import another_input
+from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
 from tallyhouse.text import counted
@@ -159,6 +159,31 @@ def keys_graded(job: Job, by_key: Iterable[list[Asked]], until: int) -> Counter[
     """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
     earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
     return Counter(version for rounds in earlier for version in dict.fromkeys(graders_of(job, rounds)))
+
+
+def stored_versions(job: Job, by_key: list[list[Asked]], graded: Counter[str | None]) -> list[str | None]:
+    """Those whose grades of these keys a run could take while none is served. `graded` is `keys_graded`.
+
+    A closed job can ask no more, so they are the ones with a round for most keys, short or not.
+    """
+    tags = job.spec.need.tags
+    by_key = [[asked for asked in rounds if asked.needs == tags] for rounds in by_key]
+    if sum(any(map(is_unattributed, rounds)) for rounds in by_key) > graded.total():
+        return [None]
+    counts = Counter(version for rounds in by_key for version in {asked.version for asked in rounds})
+    most = max((counts[version] for version in graded), default=0)
+    return [version for version in graded if job.takes_inputs or counts[version] == most]
+
+
+def check_not_closed_on_another(job: Job, call: Submit, rounds: list[Asked]) -> None:
+    """For a call that none of its key's rounds answers."""
+    if job.takes_inputs or call.only_finds or not call.is_chosen or job.spec.version is not None:
+        return
+    if others := graders_of(job, [each for each in rounds if each.input_hash == input_hash_of(call)]):
+        raise JobClosed(
+            f"job {job.name!r} is closed, and {describe_version(others[0])} graded key {call.key!r}. "
+            "A call keeps to one version, so name that one, or read the key's seal"
+        )
 
 
 def version_of_shorts(job: Job, rounds: list[Asked]) -> str | None:

@@ -18,6 +18,7 @@ from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.bulk import seals as bulk
 from tallyhouse.rounds.replicated.entry import Alike, Entry
+from tallyhouse.rounds.replicated.failing import failing_after
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
@@ -77,7 +78,7 @@ class Settling:
             self._seal_alike(job, long_run, entry)
             machine.open_specs.add(long_run.rounds[0].spec, -len(long_run.rounds))
             latest = [replace(like, elapsed=elapsed) for elapsed in alike.elapsed[-RECENT_ROUNDS:]]
-            _tally(job, [like, *latest], entry.format)
+            _tally(job, [like, *latest], entry)
         for run in runs:
             job, spec = machine.jobs[run[0][1].job_id], run[0][0].spec
             if len(run) >= LONG_RUN and entry.format > 5 and _are_alike(run):
@@ -86,7 +87,7 @@ class Settling:
             else:
                 self._seal(job, run, entry)
             machine.open_specs.add(spec, -len(run))
-            _tally(job, [seal for _, seal, _ in run], entry.format)
+            _tally(job, [seal for _, seal, _ in run], entry)
 
     def _with_alike(self, first: Sealing, alike: Alike) -> bulk.Run:
         round_, seal, contributors = first
@@ -277,8 +278,8 @@ def _leads_its_key(job: Job, round_: Round) -> bool:
     return True
 
 
-def _tally(job: Job, seals: list[SealRecord], version: int) -> None:
-    ran = [seal for seal in seals if not seal.cancelled]
+def _tally(job: Job, seals: list[SealRecord], entry: Entry) -> None:
+    ran, version = [seal for seal in seals if not seal.cancelled], entry.format
     statuses, latest = [seal.status for seal in ran], ran[-RECENT_ROUNDS:]
     job.short += statuses.count("short")
     job.partial += statuses.count("partial")
@@ -288,3 +289,5 @@ def _tally(job: Job, seals: list[SealRecord], version: int) -> None:
     if version > 3:
         job.withdrawn += len(seals) - len(ran)
         job.recent_deadlines = (job.recent_deadlines + [seal.deadline for seal in latest])[-RECENT_ROUNDS:]
+    if version > 8 and job.spec.version is None:
+        job.failing = failing_after(job.failing, ran, job.submitted, entry.clock)

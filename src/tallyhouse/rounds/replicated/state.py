@@ -13,6 +13,7 @@ from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.rounds.replicated.failing import Failing
 from tallyhouse.rounds.replicated.spooling.spool import Spool
 from tallyhouse.rounds.replicated.stamps import Stamps
 
@@ -155,6 +156,7 @@ class Job(Struct, array_like=True):
     former_lifetimes: Lifetimes = Lifetimes()
     last_settled_unopened: int = 0  # as a withdrawn input can
     stretches: tuple[Stretch, ...] = ()
+    failing: tuple[Failing, ...] = ()  # since format 9
 
     @property
     def submitted(self) -> int:

@@ -122,6 +122,16 @@ class Fleet:
         missing = takewhile(lambda version: version not in served, graded)
         return any(is_blind or has_lost_some or lately[version] >= enough for version in missing)
 
+    def may_regain_rival(self, job: Job) -> bool:
+        """Whether a version that is not served may only be reconnecting.
+
+        Where it cannot see, it expects none beside that of the job's last grade, or workers that state none.
+        """
+        served, lately = self.served(job), self._lately_live(job.spec)
+        if any(count >= job.spec.floor_count for version, count in lately.items() if version not in served):
+            return True
+        return not self._sessions.knows_fleet and not {None, job.last_version}.issuperset(served)
+
     def _is_half_counted(self, need: Need) -> bool:
         """As for a moment after its first job is created. A gateway that has gone quiet is left out."""
         lately = max((session.heard for session in self._sessions), default=0.0) - 2 * IDLE_BEAT_S
@@ -202,7 +212,8 @@ class Fleet:
             return False
         if (awaited := self.awaited(job, job.opened + 1, asked)) and self.is_regathering(job, awaited):
             return True
-        if len(live := self._at_floor(job.spec)) < 2:
+        live = self._at_floor(job.spec)
+        if not live or (len(live) == 1 and not self.may_regain_rival(job)):
             return False
         version = self._for_unchosen(job, asked)
         if version in self.proven(job, job.opened + 1, asked):  # but the run may have begun without it

@@ -31,6 +31,10 @@ class Setbacks:
     def __init__(self, jobs: Mapping[int, Job], bad_inputs: Container[Round]) -> None:
         self._jobs, self._bad_inputs = jobs, bad_inputs
         self._runs: dict[int, dict[str | None, _Run]] = {}  # by job and version
+        for job in jobs.values():
+            for each in job.failing:  # as one bad round, since the log does not say which were bad inputs
+                run = _Run(each.submitted, {0}, each.at + FIRST_REST_S)
+                self._runs.setdefault(job.id, {})[each.version] = run
 
     def note(self, round_: Round, labels: Labels, clock: float) -> None:
         """Call it at each look at an open round."""
