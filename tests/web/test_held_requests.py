@@ -41,6 +41,18 @@ def test_a_change(shared, crew, sent):
     assert (job.info().state, status) == ("running", [503])
 
 
+def test_one_that_trickles_in_with_no_long_pause(shared, crew):
+    job, api = crew.job(th.Sum()), Api(shared)
+    data = request_of(api, "PATCH", JOB, {"state": "paused"}, job.name)
+    with socket.create_connection(api.where, 20) as connection:
+        for at in range(8):
+            connection.sendall(data[at : at + 1])
+            time.sleep(0.2)
+        job.resume()
+        connection.sendall(data[8:])
+        assert (int(rest(connection).split()[1]), job.info().state) == (503, "running")
+
+
 @pytest.mark.parametrize("path", [ROUNDS, JOB + "/batch"])
 def test_a_replace(shared, crew, path):
     job, old = crew.job(th.Sum(), paused=True, version="v"), {"key": "k", "input": 1, "replace": True}

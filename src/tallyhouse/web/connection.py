@@ -12,13 +12,16 @@ from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.front.shares import Holdings
 from tallyhouse.web.replies import refusal
 from tallyhouse.web.stalls import Stalls
+from tallyhouse.wire.transport.tcp import tcp_info
 
 CONNECTIONS = 4000  # that have shown a token
 STRANGERS = 512  # connections that have shown no token yet; one more pushes out the oldest
 GREET_S = 5.0  # to show a token, and to read a last reply
 IDLE_S = 60.0  # between a connection's requests
 LINGER_S = 1.0  # spent discarding a refused body, so that its sender gets to see the refusal
-HELD_S = 1.0  # a pause in a request's arrival, in which its sender may have given up
+HELD_S = 1.0  # for a request to arrive, in which its sender may have given up
+LOOK_S = 0.1  # between looks for the start of a TLS record,
+LOOK_EACH_S = 1e-4  # and this much more for each connection
 FIRST_LINE_BYTES = 8192  # room for the longest job's name, key and version, percent-encoded
 LINE_BYTES = 4096
 HEADERS = 48
@@ -32,6 +35,14 @@ class Connections:
         self.strangers: dict[Connection, None] = {}  # oldest first
         self.held = Holdings()
         self.stalls = Stalls()
+
+    def watch_tls(self, listener: asyncio.Server, looked_at: float) -> None:
+        """The loop shows only whole records, so the kernel is asked whether one has begun."""
+        if listener.is_serving():
+            now, pause_s = monotonic(), LOOK_S + LOOK_EACH_S * len(self.open)
+            asyncio.get_running_loop().call_later(pause_s, self.watch_tls, listener, now)
+            for connection in self.open:
+                connection.look_for_bytes(looked_at)
 
 
 class Connection(web.RequestHandler):
@@ -50,8 +61,8 @@ class Connection(web.RequestHandler):
         self._others = others
         self._arrival: float | None = None
         self.began = monotonic()  # of its present request. The first begins with the connection.
-        self.was_held = False  # that request, by the network or its sender
         self._read_at: float | None = self.began  # None between requests
+        self._received = 0  # under TLS: the bytes that had come by its latest read
         self._holder: Token | None = None
         self._timer: asyncio.TimerHandle | None = None
 
@@ -59,7 +70,7 @@ class Connection(web.RequestHandler):
         super().connection_made(transport)
         assert self.transport
         self._socket = self.transport  # aiohttp forgets it while a close still waits for the peer to read
-        self._note_progress()  # with TLS, the handshake is over
+        self._has_tls = transport.get_extra_info("sslcontext") is not None
         others = self._others
         others.open.add(self)
         others.strangers[self] = None
@@ -87,15 +98,25 @@ class Connection(web.RequestHandler):
 
     def answered(self) -> None:
         if not self._messages:  # which may have come along with that request
-            self._arrival, self._read_at, self.was_held = None, None, False
+            self._arrival, self._read_at = None, None
+
+    @property
+    def was_held(self) -> bool:
+        """Its present request, by the network or its sender."""
+        return self._read_at is not None and self._read_at - self.began > HELD_S
+
+    def look_for_bytes(self, since: float) -> None:
+        """Between requests, any that have not been read are the next one's, and came after that time."""
+        if self._read_at is None and tcp_info(self._socket).bytes_received > self._received:
+            self.began = self._read_at = since
 
     def _note_progress(self) -> None:
         now = monotonic()
         if self._read_at is None:
             self.began = now
-        elif now - self._read_at > HELD_S:
-            self.was_held = True
         self._read_at = now
+        if self._has_tls:
+            self._received = tcp_info(self._socket).bytes_received
 
     def keep(self, token: Token) -> None:
         """An authorised request begins, and watches the time itself. A proxy's may differ in their tokens."""

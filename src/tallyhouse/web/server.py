@@ -5,6 +5,7 @@ import contextlib
 import traceback
 from functools import partial
 from importlib.resources import files
+from time import monotonic
 
 from aiohttp import web
 from msgspec.json import encode
@@ -33,8 +34,11 @@ class Web:
     async def listen(self, where: tuple[str, int]) -> asyncio.Server:
         server = web.Server(self._handle, handler_cancellation=True)
         connect = partial(Connection, server, self.site.connections)
-        listener = await serve(where, connect, self.site.front.config.server_tls(), GREET_S, STRANGERS)
+        tls = self.site.front.config.server_tls()
+        listener = await serve(where, connect, tls, GREET_S, STRANGERS)
         self.site.stalls.watch(listener)
+        if tls:
+            self.site.connections.watch_tls(listener, monotonic())
         return listener
 
     def cut_revoked(self) -> None:

@@ -5,12 +5,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-_TCP_INFO = struct.Struct("2xB65xI76xI")
+_TCP_INFO = struct.Struct("2xB65xI56xQ12xI")
 
 
 class TcpInfo(NamedTuple):
     resends: int = 0  # of the same bytes in a row, each after twice the wait. A full window causes none.
     round_trip_us: int = 0  # a running mean, which includes the peer's delay of acknowledgements
+    bytes_received: int = 0
     least_round_trip_us: int = 0
 
 
