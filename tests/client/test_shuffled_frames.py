@@ -41,6 +41,21 @@ def test_an_index_of_periods_is_kept_though_it_is_stored_as_whole_numbers(tmp_pa
     assert list(inputs_of(tmp_path / "a.parquet").values()) == [{"text": "a", INDEX: "2020-01"}]
 
 
+@pytest.mark.parametrize("is_range", [True, False])
+def test_an_index_that_is_named_like_a_column_must_equal_it(tmp_path, is_range):
+    def read(ids):
+        about = {"index_columns": [IN_ORDER | {"name": "id"} if is_range else INDEX]}
+        about["columns"] = [] if is_range else [{"name": "id", "field_name": INDEX}]
+        columns = {"id": ids} | ({} if is_range else {INDEX: [0, 1, 2]})
+        table = pyarrow.table(columns, metadata={"pandas": json.dumps(about)})
+        pyarrow.parquet.write_table(table, tmp_path / "a.parquet")
+        return list(inputs_of(tmp_path / "a.parquet").values())
+
+    assert read([0, 1, 2]) == [{"id": 0}, {"id": 1}, {"id": 2}]
+    with pytest.raises(th.Invalid, match="both named 'id'"):
+        read([7, 8, 9])
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("options", [[], ["--key", "text"]], ids=["hashed", "keyed"])
 @pytest.mark.parametrize("was_numbered", [False, True], ids=["in order", "by an earlier release"])

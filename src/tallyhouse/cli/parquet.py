@@ -12,7 +12,7 @@ import pyarrow.compute
 import pyarrow.parquet
 from pyarrow import types
 
-from tallyhouse.cli.parquet_types import range_indexes, restored, row_numbers, stored
+from tallyhouse.cli.parquet_types import range_indexes, renamed_indexes, restored, row_numbers, stored
 from tallyhouse.cli.records import Record, numbered
 from tallyhouse.errors import Invalid
 from tallyhouse.values import shown
@@ -32,7 +32,10 @@ def parquet_records(data: bytes, named: Collection[str]) -> list[Record]:
         columns = {
             field.name: restored(field, _column_values(stored(table[field.name]))) for field in table.schema
         }
-        columns |= {name: index for name, index in range_indexes(table).items() if name not in columns}
+        renamed = {name: columns[field] for name, field in renamed_indexes(table).items()}
+        for name, index in (range_indexes(table) | renamed).items():
+            if columns.setdefault(name, index) != index:
+                raise ValueError(f"its index and a column are both named {name!r}, and differ. Rename one")
     except (pyarrow.ArrowException, OSError, ValueError, TypeError, LookupError, OverflowError) as error:
         raise Invalid(f"cannot read it as Parquet: {error}") from None
     rows = zip(*columns.values(), strict=True)
@@ -74,16 +77,28 @@ def _check_is_one_file(data: bytes, metadata: Any) -> None:
 def _unwrapped(fine: Any, coarse: Any) -> Any:
     """Spark's INT96 times wrap round in nanoseconds after 2262, so such a column is read in microseconds."""
     columns = [
-        ours if _rounded_down(ours).cast(theirs.type, safe=False).equals(theirs) else theirs
+        ours if _microseconds(ours) == _microseconds(theirs) else theirs
         for ours, theirs in zip(fine.columns, coarse.columns, strict=True)
     ]
-    return pyarrow.table(columns, names=fine.column_names)
+    fields = [field.with_type(column.type) for field, column in zip(fine.schema, columns, strict=True)]
+    return pyarrow.table(columns, schema=pyarrow.schema(fields, fine.schema.metadata))
 
 
-def _rounded_down(column: Any) -> Any:
-    """To microseconds. A cast would round a time before 1970 up."""
-    is_fine = column.type == pyarrow.timestamp("ns")
-    return pyarrow.compute.floor_temporal(column, unit="microsecond") if is_fine else column
+def _microseconds(column: Any) -> list[Any]:
+    """Each column of times that it holds, however deep. A cast alone would round a time before 1970 up."""
+    kind = column.type
+    if types.is_timestamp(kind):
+        floored = pyarrow.compute.floor_temporal(
+            column.cast(pyarrow.timestamp(kind.unit)), unit="microsecond"
+        )
+        return [floored.cast(pyarrow.timestamp("us"), safe=False)]
+    if types.is_struct(kind):
+        return [times for part in column.flatten() for times in _microseconds(part)]
+    if types.is_map(kind):
+        keys = pyarrow.chunked_array([chunk.keys for chunk in column.chunks], kind.key_type)
+        items = pyarrow.chunked_array([chunk.items for chunk in column.chunks], kind.item_type)
+        return _microseconds(keys) + _microseconds(items)
+    return _microseconds(pyarrow.compute.list_flatten(column)) if kind.num_fields else []
 
 
 def _column_values(column: Any) -> Any:

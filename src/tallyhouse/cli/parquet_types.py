@@ -28,6 +28,13 @@ def row_numbers(table: Any) -> list[str]:
     return [each.name for each in unnamed if pyarrow.types.is_integer(each.type) and not _extension(each)[0]]
 
 
+def renamed_indexes(table: Any) -> dict[str, str]:
+    """Those of `row_numbers` that hold an index whose name a column has too, by that name."""
+    described, numbers = (table.schema.pandas_metadata or {}).get("columns", []), row_numbers(table)
+    theirs = (each for each in described if each.get("field_name") in numbers)
+    return {each["name"]: each["field_name"] for each in theirs if each["name"] in table.column_names}
+
+
 def stored(column: Any) -> Any:
     """A column of periods or tensors as the file has it, whichever libraries have registered their types."""
     if getattr(column.type, "extension_name", None) not in (_PERIOD, *_TENSORS):
