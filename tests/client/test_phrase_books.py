@@ -14,6 +14,8 @@ REWRITES = "How are you today?,How are you doing?\nWhere is the station?,Which w
     "text",
     [
         *(f"{first}\n{PHRASES}" for first in ("Question,Frage", "Time,Zeit", "Good question,Gute Sache")),
+        *(f"{first}\n{PHRASES}" for first in ("Source,Quelle", "Front door,Haustür", "Back,Zurück")),
+        *(f"{first}\n{PHRASES}" for first in ("English,Englisch", "German,Deutsch", "Target,Ziel")),
         "Example,例子\nHow are you today?,你今天好吗\uff1f\nThe train is late.,火车晚点了。\n",
         "Answer,Antwort\nHouse,Haus\nTree,Baum\n",
     ],
@@ -34,6 +36,10 @@ def test_its_first_record_is_not_taken_for_a_header(tmp_path, text):
         ("Question,Rephrased", REWRITES),
         ("Sentence,Translation", PHRASES),
         ("English text,Swahili", PHRASES),
+        *(
+            (first, PHRASES)
+            for first in ("Source,Ziel", "Front,Back", "English,Deutsch", "Source text,Polish")
+        ),
         ("Prompt,Completion", PHRASES),
         ("question,frage", PHRASES),
         (
