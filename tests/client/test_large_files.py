@@ -95,6 +95,11 @@ DAMAGED = {
     "totals, then blanks.csv": table() + "Total,12\r\n" + ",\r\n" * 5,
     "two on a line.jsonl": LINES + '{"id": "y"}{"id": "z"}\n',
     "empty key.jsonl": LINES + '{"id": " "}\n',
+    "tagged.jsonl": LINES + '{"id": "z", "text": {"$bytes": 5}}\n',
+    "surrogate.jsonl": LINES + '{"id": "z", "text": "\\ud800"}\n',
+    "field twice.jsonl": LINES + '{"id": "z", "text": 1, "text": 2}\n',
+    "huge.csv": table() + "z," + "x" * (1 << 20) + "\r\n",
+    "turned header.csv": table() + "text,id\r\nmore,z\r\n",
     "long key.csv": table() + "z" * 201 + ",a\r\n",
 }
 

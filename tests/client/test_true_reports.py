@@ -57,6 +57,27 @@ def test_ctrl_c_withdraws_what_a_detached_run_has_queued_and_no_more(shared, cre
     assert job.info().withdrawn == job.info().submitted - 1 and job.seal(key=1).value == 1
 
 
+def test_sigterm_withdraws_a_runs_inputs_too(shared, crew, tmp_path):
+    crew.hire(lambda task, _: 1, 1)
+    job = crew.job(th.Sum(), fanout=1, deadline=20, paused=True)
+    command = [sys.executable, "-m", "tallyhouse", "submit", job.name, numbers(tmp_path, 10), "--key=id"]
+    with subprocess.Popen([*command, "--profile", shared.profile()]) as driver:
+        eventually(lambda: job.info().submitted == 10, 60)
+        driver.terminate()
+        assert driver.wait(60) == 143
+    job.resume()
+    job.seal(10, timeout=60)
+    assert job.info().withdrawn == 10
+
+
+def test_a_large_files_input_that_is_too_large_for_the_fan_out_stops_it_first(shared, crew, tmp_path):
+    rows = [f"{n},{'word ' * 500}\n" for n in range(1000)]
+    (path := tmp_path / "a.csv").write_text("".join(["id,text\n", *rows, f"z,{'x' * 1_000_000}\n"]))
+    job = crew.job(th.Sum(), fanout=5000, paused=True)
+    done = tallyhouse(shared, "submit", job.name, path, "--key=id", "--detach")
+    assert "line 1002" in done.stderr and (done.returncode, job.info().submitted) == (1, 0)
+
+
 def test_a_seal_with_a_number_for_its_key_is_as_http_gives_it(shared, crew):
     crew.hire(lambda task, _: 1, 1)
     job = crew.job(th.Sum(), fanout=1, deadline=20)

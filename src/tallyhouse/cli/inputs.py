@@ -1,4 +1,4 @@
-"""Turns a file's records into keyed inputs. All of it is checked, or skimmed, before any is submitted."""
+"""Turns a file's records into keyed inputs. All of it is checked before any is submitted."""
 
 import hashlib
 import os
@@ -7,6 +7,7 @@ from array import array
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from heapq import nlargest
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -121,25 +122,20 @@ def with_row_numbers(inputs: Iterable[Input], key_field: str | None) -> list[Inp
 
 
 class LargeInputs:
-    """Its first piece is checked in full, and the rest are skimmed. Each pass reads the file again."""
+    """All are checked at first, and none is kept but the largest. Each pass reads the file again."""
 
     def __init__(self, path: Path, file: LargeFile, key_field: str | None, input_field: str | None) -> None:
         self._path, self._file, self._fields = path, file, (key_field, input_field)
         self._count, hashes, first = 0, array("q"), list[Record]()
         keying, spread = _Keying(file.format, key_field, input_field), _Spread()
-        for number, piece in enumerate(file.pieces()):
-            keys = piece.skim(key_field, input_field) if number else None
-            if keys is None or not (isinstance(keys, int) or _are_sound(keys)):
-                first = first or piece.records()
-                keys = [each.key for each in keying.inputs(piece.records() if number else first)]
-            wanted = spread.wanted_after(self._count)
-            if isinstance(keys, int):
-                with suppress(ValueError):  # which comes in its record's turn
-                    spread.add(each.key for each in keying.inputs(piece.some(wanted)))
-            else:
-                spread.add(map(str.strip, keys[wanted]))
-                hashes.extend(map(hash, map(str.strip, keys if key_field else ())))
-            self._count += keys if isinstance(keys, int) else len(keys)
+        self.largest = list[Input]()
+        for piece in file.pieces():
+            first, inputs = first or piece, list(keying.inputs(piece))
+            keys = [each.key for each in inputs]
+            spread.add(keys[spread.wanted_after(self._count)])
+            hashes.extend(map(hash, keys if key_field else ()))
+            self.largest = nlargest(1, self.largest + inputs, key=lambda each: len(each.data))
+            self._count += len(keys)
         self.sample_keys = known_keys(dict.fromkeys(spread.first + spread.keys))
         ordered = np.sort(hashes)
         if repeated := set(ordered[1:][ordered[1:] == ordered[:-1]].tolist()):
@@ -156,7 +152,7 @@ class LargeInputs:
     def _read(self) -> Iterator[Input]:
         keying = _Keying(self._file.format, *self._fields)
         for piece in self._file.pieces():
-            yield from keying.inputs(piece.records())
+            yield from keying.inputs(piece)
 
 
 class _Spread:

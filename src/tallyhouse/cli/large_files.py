@@ -1,23 +1,17 @@
 """Reads a large file of JSON Lines, or a large table, a piece at a time.
 
-A piece gives its records with every check that a small file gets. It can also be skimmed, ten times faster,
-for its syntax and its keys, so that a damaged file is still refused before any of it is sent.
+A piece gives its records with every check that a small file gets.
 """
 
 import codecs
 import contextlib
 import csv
-import functools
 import io
 import itertools
 import re
 from collections.abc import Generator, Iterator
-from operator import attrgetter, itemgetter
-from typing import Any, BinaryIO, Protocol
+from typing import BinaryIO
 
-import msgspec
-
-from tallyhouse import limits
 from tallyhouse.cli import stray_rows
 from tallyhouse.cli.formats import END_OF_FILE, Layout, check_options, hints_for, named_format
 from tallyhouse.cli.json_files import each_value, json_records, json_values
@@ -36,16 +30,6 @@ _LINE_END = re.compile(r"\r\n|\r|\n")
 
 class NeedsWholeFile(Exception):
     """Its layout shows only in the whole of it."""
-
-
-class Piece(Protocol):
-    def records(self) -> list[Record]: ...
-
-    def some(self, lines: slice) -> list[Record]:
-        """A sample of its records, whose places are not right."""
-
-    def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
-        """Its keys, or with no key field its count of records. None if only `records` can tell."""
 
 
 class LargeFile:
@@ -92,7 +76,7 @@ class LargeFile:
             raise NeedsWholeFile
         return reading, dialect
 
-    def pieces(self) -> Iterator[Piece]:
+    def pieces(self) -> Iterator[list[Record]]:
         return self._table_pieces(*self._table) if self._table else self._json_pieces()
 
     def _texts(self) -> Generator[str, None, None]:
@@ -115,13 +99,13 @@ class LargeFile:
             if not reader.closed:
                 reader.detach()
 
-    def _json_pieces(self) -> Iterator[Piece]:
+    def _json_pieces(self) -> Iterator[list[Record]]:
         line = 1
         for text in self._texts():
-            yield _Lines(text, line)
+            yield each_value(text, line)
             line += text.count("\n")
 
-    def _table_pieces(self, reading: Reading, dialect: Dialect) -> Iterator[Piece]:
+    def _table_pieces(self, reading: Reading, dialect: Dialect) -> Iterator[list[Record]]:
         delimiter, first_line, texts = str(dialect.delimiter), 1, self._texts()
         padded_cell = re.compile(rf'{re.escape(delimiter)} +"[^"{re.escape(delimiter)}\r\n]')
 
@@ -150,81 +134,17 @@ class LargeFile:
             except csv.Error as error:
                 raise unclosed_cell(f"near line {reader.line_num}", error) from None
             if not cells:
-                return stray_rows.check_no_totals(reading.rows[:1] + last[-1:])
-            piece = _Rows(cells, line, reading, dialect, reading.rows[0].line if has_header else 0)
-            filled = (Row(reader.line_num - n, row) for n, row in enumerate(cells[::-1]) if not is_blank(row))
-            last = list(itertools.islice(filled, 1)) or last
-            yield piece
+                return stray_rows.check_no_totals(reading.rows[:1] + last)
+            rows = _rows(cells, line, reading.rows[0].line if has_header else 0)
+            last = rows[-1:] or last
+            yield further_records(rows, reading, dialect)
 
 
-class _Lines:
-    def __init__(self, text: str, line: int) -> None:
-        self._text, self._line = text, line
-
-    def records(self) -> list[Record]:
-        return each_value(self._text, self._line)
-
-    def some(self, lines: slice) -> list[Record]:
-        return each_value("\n".join(self._filled()[lines]))
-
-    def _filled(self) -> list[str]:
-        return [line for line in self._text.split("\n") if line.strip(" \t\r")]
-
-    def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
-        if len(self._text) > 2 * PIECE_CHARS and _most_encoded_bytes(self._text) > limits.INPUT_BYTES:
-            return None
-        try:
-            found = list(map(_decoder(key_field, input_field).decode, self._filled()))
-        except (msgspec.DecodeError, RecursionError):
-            return None
-        return len(found) if key_field is None else list(map(str, map(attrgetter("key"), found)))
-
-
-def _most_encoded_bytes(text: str) -> int:
-    """A number can take nine bytes, however short it is in JSON."""
-    return len(text.encode()) + 9 * (text.count(",") + 1)
-
-
-@functools.cache
-def _decoder(key_field: str | None, input_field: str | None) -> msgspec.json.Decoder[Any]:
-    fields: list[tuple[str, Any]] = [("key", str | int)] * bool(key_field)
-    fields += [("input", msgspec.Raw)] * (input_field not in (None, key_field))
-    names = {"key": key_field or "key", "input": input_field or "input"}
-    return msgspec.json.Decoder(
-        msgspec.defstruct("Line", fields, rename=names, gc=False) if fields else msgspec.Raw
-    )
-
-
-class _Rows:
-    def __init__(
-        self, cells: list[list[str]], line: int, head: Reading, dialect: Dialect, header_line: int
-    ) -> None:
-        self._cells, self._line, self._head = cells, line, head
-        self._dialect, self._header_line = dialect, header_line
-
-    def records(self) -> list[Record]:
-        rows, line = [], self._line
-        for cells in self._cells:
-            if line > self._header_line and not is_blank(cells):
-                rows.append(Row(line, cells))
-            line += 1 + len(_LINE_END.findall(",".join(cells)))
-        return further_records(rows, self._head, self._dialect)
-
-    def some(self, lines: slice) -> list[Record]:
-        rows = [Row(self._line, cells) for cells in list(filter(None, self._cells))[lines]]
-        return further_records(rows, self._head, self._dialect)
-
-    def skim(self, key_field: str | None, input_field: str | None) -> list[str] | int | None:
-        """A header that comes again begins as the first did, or with a byte-order mark."""
-        names, rows = self._head.names, list(filter(None, self._cells))
-        places = [at for at, name in names.items() if key_field and name.casefold() == key_field.casefold()]
-        if (
-            self._line <= self._header_line
-            or set(map(len, rows)) != {len(names)}
-            or len(places) != bool(key_field)
-        ):
-            return None
-        firsts = set(map(str.strip, map(itemgetter(0), rows)))
-        if not firsts.isdisjoint(["", *names.values()]) or "\ufeff" in "".join(firsts):
-            return None
-        return list(map(itemgetter(places[0]), rows)) if places else len(rows)
+def _rows(cells: list[list[str]], line: int, header_line: int) -> list[Row]:
+    """Those below the header that are not blank. The first of `cells` is on that line."""
+    rows = []
+    for each in cells:
+        if line > header_line and not is_blank(each):
+            rows.append(Row(line, each))
+        line += 1 + len(_LINE_END.findall(",".join(each)))
+    return rows

@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import signal
 import sys
 from collections import Counter
 from collections.abc import Generator, Iterable, Iterator
@@ -30,8 +31,18 @@ if TYPE_CHECKING:
 
 FLUSH_CHARS = 1 << 16
 SOME_SHORT = 3  # the exit status
-INTERRUPTED = 130
+INTERRUPTED, TERMINATED = 130, 143
 KEYS_SHOWN = 10
+
+
+class _Terminated(KeyboardInterrupt):
+    pass
+
+
+def _terminate(*_: object) -> None:
+    """Only once, since `timeout` signals both the process and its group."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    raise _Terminated
 
 
 @dataclass
@@ -115,8 +126,8 @@ def submit(
     """Run a round for each record of a JSON, CSV, TSV or Parquet file, and print the seals.
 
     It waits while too few workers are live, and exits with status 3 if any round was short. Run it again to
-    finish a file: only new and short keys are asked. Ctrl-C withdraws the inputs that have not started.
-    FILE may be - for standard input.
+    finish a file: only new and short keys are asked. Ctrl-C or SIGTERM withdraws the inputs that have not
+    started. FILE may be - for standard input.
     """
     if detach and (unordered or timeout or window):
         raise click.UsageError(
@@ -137,13 +148,16 @@ def submit(
         if isinstance(inputs, list):
             if inputs[0].row_numbers:
                 inputs = _as_graded(job, inputs, reading["key_field"], version)
-            job.keys = known_keys(list(_pairs(file, inputs, found.spec.fanout)))
+            _check_sizes(file, inputs, found.spec.fanout)
+            job.keys = known_keys(list(_pairs(inputs)))
         else:
+            _check_sizes(file, inputs.largest, found.spec.fanout)
             job.keys = inputs.sample_keys
         if found.info().state == "paused":
             resume = _suggestion("job", "resume", name)
             click.echo(f"Job {name!r} is paused, so new inputs will wait for: {resume}", err=True)
-        pairs = _pairs(file, inputs, found.spec.fanout)
+        pairs = _pairs(inputs)
+        on_sigterm = signal.signal(signal.SIGTERM, _terminate)
         try:
             if detach:
                 _tell_queued(job, job.enqueue(pairs, **asking), as_json)
@@ -151,9 +165,11 @@ def submit(
                 seals = job.map(pairs, ordered=not unordered, timeout=timeout, window=window, **asking)
                 with closing(cast(Generator[Seal, None, None], seals)):
                     output.print(seals)
-        except KeyboardInterrupt:
+        except KeyboardInterrupt as stop:
             _withdraw(job, tally)
-            raise SystemExit(INTERRUPTED) from None
+            raise SystemExit(TERMINATED if isinstance(stop, _Terminated) else INTERRUPTED) from None
+        finally:
+            signal.signal(signal.SIGTERM, on_sigterm)
     _summarize(name, tally)
     left = len(inputs) - tally.statuses.total() - len(tally.changed_keys) if timeout else 0
     if timeout and (left or tally.stopped):
@@ -167,8 +183,7 @@ def _as_graded(job: Run, inputs: list[Input], key_field: str | None, version: st
     """Earlier releases sent a frame's row numbers, and a job's grades of such inputs still count."""
     sample = sample_of(inputs)
     plain, numbered = (
-        job.count_known([(each.key, Encoded(each.data)) for each in form], version)
-        for form in (sample, with_row_numbers(sample, key_field))
+        job.count_known(list(_pairs(form)), version) for form in (sample, with_row_numbers(sample, key_field))
     )
     return with_row_numbers(inputs, key_field) if numbered > plain else inputs
 
@@ -203,12 +218,15 @@ def _check_conflicts(tally: _Tally) -> None:
         )
 
 
-def _pairs(file: Path, inputs: Iterable[Input], fanout: int) -> Iterator[Pair]:
+def _check_sizes(file: Path, inputs: list[Input], fanout: int) -> None:
     for place, key, _, data, _ in inputs:
         if len(data) * fanout > limits.FANNED_INPUT_BYTES:
             what = f"{file}: {place}: the input of key {key!r} times the job's fan-out of {fanout:,}"
             limits.check_size(what, len(data) * fanout, limits.FANNED_INPUT_BYTES)
-        yield key, Encoded(data)
+
+
+def _pairs(inputs: Iterable[Input]) -> Iterator[Pair]:
+    return ((each.key, Encoded(each.data)) for each in inputs)
 
 
 class _Output:
