@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tallyhouse import values
-from tallyhouse.rounds.replicated.bulk import unchosen
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.calls import Submit
 from tests.replica.test_spools import paused_story, send
 from tests.seats.bench import FAIL, Bench

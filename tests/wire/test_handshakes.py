@@ -18,6 +18,7 @@ from tallyhouse.node.ports import free_block
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.metrics import listen_for_scrapes, serve_metrics
 from tallyhouse.web import connection, server
+from tallyhouse.web.connection import Connections
 from tallyhouse.web.stalls import Stalls
 from tallyhouse.wire.transport import link, preamble
 from tests.relay.bench import LINK_HELLO
@@ -54,7 +55,7 @@ def test_one_handshake_too_many_pushes_out_the_oldest(port, tmp_path, monkeypatc
         if port == "http":
             web = object.__new__(server.Web)
             web.site = SimpleNamespace(
-                front=SimpleNamespace(config=config), connections=None, stalls=Stalls()
+                front=SimpleNamespace(config=config), connections=Connections(), stalls=Stalls()
             )
             listener = await web.listen(where)
         else:

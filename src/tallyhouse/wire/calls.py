@@ -93,7 +93,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
 
     @property
     def run_version(self) -> str | None:
-        """A run that could not choose its version leaves that to the shard: see bulk/unchosen.py."""
+        """A run that could not choose its version leaves that to the shard: see versions/unchosen.py."""
         return UNCHOSEN + self.favours if self.is_chosen and self.version == UNDECIDED else self.version
 
 

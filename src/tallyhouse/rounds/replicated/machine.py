@@ -30,7 +30,7 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
 from tallyhouse.rounds import abridging, agreement
 from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
-from tallyhouse.rounds.replicated.bulk import openings, submits, unchosen
+from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
     Answered,
     CheckedSubmit,
@@ -51,6 +51,7 @@ from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of, i
 from tallyhouse.rounds.replicated.specs import fitted
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
 from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
 from tallyhouse.wire.cuts import NO_CUTS, with_cut
 from tallyhouse.wire.history import Record, Records

@@ -18,10 +18,10 @@ from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.bulk import seals as bulk
 from tallyhouse.rounds.replicated.entry import Alike, Entry
-from tallyhouse.rounds.replicated.failing import failing_after
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
+from tallyhouse.rounds.replicated.versions.failing import failing_after
 from tallyhouse.wire.mesh import RETELL_S, round_key
 
 if TYPE_CHECKING:

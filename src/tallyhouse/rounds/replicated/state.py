@@ -13,9 +13,9 @@ from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord, Trail
-from tallyhouse.rounds.replicated.failing import Failing
 from tallyhouse.rounds.replicated.spooling.spool import Spool
 from tallyhouse.rounds.replicated.stamps import Stamps
+from tallyhouse.rounds.replicated.versions.failing import Failing
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8

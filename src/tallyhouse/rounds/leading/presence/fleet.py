@@ -17,10 +17,10 @@ from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.starting.setbacks import Setbacks
 from tallyhouse.rounds.leading.starting.throttles import Throttles
 from tallyhouse.rounds.leading.surroundings import Surroundings
-from tallyhouse.rounds.replicated.bulk import unchosen
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Round, is_unchosen
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Supply, round_key
 
 RUN_ROUNDS = 256  # a job's latest, among which a run's open ones are looked for

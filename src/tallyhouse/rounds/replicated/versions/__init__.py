@@ -1,0 +1,1 @@
+"""What the log keeps for choosing among a handler's versions."""
