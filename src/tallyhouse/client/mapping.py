@@ -385,7 +385,7 @@ class Mapper:
             retry=item.key not in self._retries.short_keys and retry,
             replace=may_ask and options.replace and not item.seal,  # it may since have been replaced
             instead_of=item.seal.round if item.seal and may_ask else item.expired,
-            only_finds=item.is_withdrawn,
+            only_finds=item.is_withdrawn or (self._is_out_of_time and not may_ask),
             withdraws=self._is_out_of_time,
             needs_workers=not (self._is_out_of_time or self._left.is_set()),
             is_chosen=options.named.version == UNDECIDED,
@@ -406,7 +406,7 @@ class Mapper:
             elif _is_for_now(answer):
                 again.append(item)
                 refusal = answer.message
-            elif type(error := answer.as_error()) is NotFound and not (item.is_withdrawn and item.fallback):
+            elif type(error := answer.as_error()) is NotFound and not item.fallback:
                 again.append(item)  # it only looked for a stored grade, or was withdrawn on its way
             else:
                 self._refused(item, error)

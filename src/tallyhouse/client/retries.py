@@ -176,13 +176,13 @@ class Retries:
             self._probe()
 
     def give_up(self) -> None:
-        """Ask nothing again. The items that have had no round are still to be sent."""
+        """Ask nothing again. The items that have had no round, or are being recalled, are still to be sent."""
         waiting = [*self.aside, *self._suspects, *itertools.chain(*self._groups), *self._unsent]
         self.aside, self._suspects, self._groups, self._unsent = [], [], deque(), deque()
         self._has_given_up, self._apart = True, False
         for item in waiting:
-            if item.seal:
-                self._end(item, item.grade or item.seal)
+            if item.seal and item.fallback is None:
+                self._settle(item)
             else:
                 self._unsent.append(item)
 
@@ -254,7 +254,7 @@ class Retries:
         assert item.seal is not None
         if item.seal.status == "short":
             self.short_keys.add(item.key)
-        if self.enabled == "thin" and item.grade is None and item.fallback is None and not self._has_given_up:
+        if self.enabled == "thin" and item.grade is None and item.fallback is None:
             self._recall(item, item.seal)
         else:
             self._end(item, item.grade or item.seal)
