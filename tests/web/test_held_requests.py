@@ -1,6 +1,8 @@
 """A request that the network held, on a connection that was left open, undoes no later one."""
 
 import contextlib
+import http.client
+import itertools
 import json
 import socket
 import time
@@ -51,6 +53,29 @@ def test_one_that_trickles_in_with_no_long_pause(shared, crew):
         job.resume()
         connection.sendall(data[8:])
         assert (int(rest(connection).split()[1]), job.info().state) == (503, "running")
+
+
+def test_one_whose_senders_close_comes_just_behind_it(shared, crew):
+    """As when the sender's kernel resends both after a cut."""
+    job, api = crew.job(th.Sum()), Api(shared)
+
+    def closes_at_once(key):
+        with contextlib.closing(http.client.HTTPConnection(*api.where, timeout=20)) as kept:
+            kept.request("GET", JOB.format(job=job.name), headers={"Authorization": f"Bearer {api.token}"})
+            kept.getresponse().read()
+            time.sleep(0.5)
+            began = time.monotonic()
+            kept.sock.sendall(request_of(api, "POST", ROUNDS, {"input": 1, "key": key}, job.name))
+            while time.monotonic() < began + 0.0025:
+                time.sleep(0)
+        return time.monotonic() < began + 0.0035
+
+    prompt = filter(closes_at_once, map(str, itertools.count()))  # in others this process was held up
+    keys = list(itertools.islice(prompt, 3))
+    time.sleep(0.5)
+    for key in keys:
+        with pytest.raises(th.NotFound, match="no round with key"):
+            job.seal(key=key, timeout=20)
 
 
 @pytest.mark.parametrize("path", [ROUNDS, JOB + "/batch"])

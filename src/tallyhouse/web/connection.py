@@ -1,6 +1,8 @@
 """One HTTP connection. Outside an authorised request it always has a timer running, and is cut at its end."""
 
 import asyncio
+import math
+import socket
 from time import monotonic
 from typing import Any
 
@@ -12,7 +14,7 @@ from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.front.shares import Holdings
 from tallyhouse.web.replies import refusal
 from tallyhouse.web.stalls import Stalls
-from tallyhouse.wire.transport.tcp import tcp_info
+from tallyhouse.wire.transport.tcp import ESTABLISHED, tcp_info
 
 CONNECTIONS = 4000  # that have shown a token
 STRANGERS = 512  # connections that have shown no token yet; one more pushes out the oldest
@@ -22,6 +24,8 @@ LINGER_S = 1.0  # spent discarding a refused body, so that its sender gets to se
 HELD_S = 1.0  # for a request to arrive, in which its sender may have given up
 LOOK_S = 0.1  # between looks for the start of a TLS record,
 LOOK_EACH_S = 1e-4  # and this much more for each connection
+RESEND_S = 0.2  # the least that TCP waits before it sends anything again
+CLOSE_S = 0.005, 1.0  # for a close that follows a request: this much beside two round trips, and the most
 FIRST_LINE_BYTES = 8192  # room for the longest job's name, key and version, percent-encoded
 LINE_BYTES = 4096
 HEADERS = 48
@@ -62,6 +66,7 @@ class Connection(web.RequestHandler):
         self._arrival: float | None = None
         self.began = monotonic()  # of its present request. The first begins with the connection.
         self._read_at: float | None = self.began  # None between requests
+        self._answered_at = -math.inf
         self._received = 0  # under TLS: the bytes that had come by its latest read
         self._holder: Token | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -98,12 +103,21 @@ class Connection(web.RequestHandler):
 
     def answered(self) -> None:
         if not self._messages:  # which may have come along with that request
-            self._arrival, self._read_at = None, None
+            self._arrival, self._read_at, self._answered_at = None, None, monotonic()
 
     @property
     def was_held(self) -> bool:
         """Its present request, by the network or its sender."""
         return self._read_at is not None and self._read_at - self.began > HELD_S
+
+    async def check_still_wanted(self) -> None:
+        """A request is resent even after its sender closed. The close follows once that is acknowledged."""
+        if self.began - self._answered_at > RESEND_S and not self._socket.is_closing():
+            self._socket.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            round_trip_s = tcp_info(self._socket).least_round_trip_us / 1e6
+            await asyncio.sleep(min(CLOSE_S[0] + 2 * round_trip_s, CLOSE_S[1]))
+        if self._socket.is_closing() or tcp_info(self._socket).state != ESTABLISHED:
+            raise ConnectionResetError
 
     def look_for_bytes(self, since: float) -> None:
         """Between requests, any that have not been read are the next one's, and came after that time."""

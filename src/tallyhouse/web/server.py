@@ -98,6 +98,8 @@ class Web:
                     self._authorized.add(x)
                 if route.body:
                     await x.read(route.body)
+                if route.role == "submitter":
+                    await connection.check_still_wanted()
                 x.held_since = connection.began if connection.was_held else None
                 answer = await route.operation(x)
                 if answer is not None:

@@ -5,10 +5,13 @@ import socket
 import struct
 from typing import NamedTuple
 
-_TCP_INFO = struct.Struct("2xB65xI56xQ12xI")
+ESTABLISHED = 1  # the state in which neither end has closed
+
+_TCP_INFO = struct.Struct("BxB65xI56xQ12xI")
 
 
 class TcpInfo(NamedTuple):
+    state: int = ESTABLISHED
     resends: int = 0  # of the same bytes in a row, each after twice the wait. A full window causes none.
     round_trip_us: int = 0  # a running mean, which includes the peer's delay of acknowledgements
     bytes_received: int = 0
