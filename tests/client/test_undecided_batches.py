@@ -1,10 +1,15 @@
 """An HTTP batch that no probe can choose a version for gets the shard's trial."""
 
+import asyncio
+import threading
+import time
+
 import pytest
 
 from tests.client.test_paid_once import broken_if_asked_first
 from tests.client.test_questions import gives, panel, release  # noqa: F401
 from tests.web.api import JOB, ROUNDS, Api
+from tests.worker.hosts import eventually
 
 pytestmark = pytest.mark.slow
 # ruff: noqa: F811
@@ -58,3 +63,59 @@ def test_a_withdrawn_round_names_no_version(shared, crew):
     job.cancel(["k"])
     assert job.seal(1).cancelled
     Api(shared)("POST", ROUNDS, {"input": 0, "version": "(as round 1)"}, 409, job=job.name)
+
+
+@pytest.mark.parametrize("state", ["open", "queued"])
+def test_an_unsettled_round_names_its_version_though_another_has_graded_since(shared, crew, release, state):
+    api, job, gate = Api(shared), panel(crew, deadline=60, paused=True), threading.Event()
+
+    async def last_waits(task):
+        while task.input == 11 and not gate.is_set():
+            await asyncio.sleep(0.02)
+        return 1
+
+    release("r1", last_waits), release("r2", last_waits)
+    name = send(api, job, range(12))["version"]
+    job.resume()
+    own = job.seal(11, timeout=30).version
+    job.submit(0, key="other", version="r1" if own == "r2" else "r2").result(30, ordered=False)
+    if state == "queued":
+        job.pause()
+        name = f"(as round {send(api, job, [50], version=name)['rounds'][0]})"
+    second = send(api, job, range(12, 24), version=name)
+    job.resume()
+    assert {job.seal(n, timeout=30, ordered=False).version for n in second["rounds"]} == {own}
+    gate.set()
+
+
+def test_a_batch_keeps_to_a_version_that_its_job_no_longer_names(shared, crew, release):
+    api, job = Api(shared), panel(crew, deadline=20, version="r1")
+    release("r1", gives(1)), release("r2", gives(2))
+    seals_of(job, send(api, job, range(20)))
+    job.update(version=None)
+    job.submit(0, version="r2").result(30)
+    batch = send(api, job, range(40))
+    assert {seal.version for seal in seals_of(job, batch)} == {batch["version"]} == {"r1"}
+
+
+@pytest.mark.parametrize("call", ["enqueue", "batch"])
+def test_a_run_whose_probes_are_slow_keeps_to_their_version(shared, crew, release, call):
+    job, gate = panel(crew, deadline=60), threading.Event()
+
+    async def waits(task):
+        while task.input != "other" and not gate.is_set():
+            await asyncio.sleep(0.02)
+        return 1
+
+    releases = release("r1", waits), release("r2", waits)
+    job.enqueue({n: n for n in range(24)}) if call == "enqueue" else send(Api(shared), job, range(24))
+    other, own = sorted(releases, key=lambda each: len(each.inputs))
+    job.pause()
+    gate.set()
+    job.seal(8, timeout=30)
+    own.leave()
+    time.sleep(3.5)  # after which it is no longer awaited
+    job.resume()
+    eventually(lambda: job.info().opened > 8)
+    release(own.version, waits)
+    assert {job.seal(n, timeout=60).version for n in range(1, 25)} == {own.version} and not other.inputs

@@ -46,7 +46,7 @@ def test_inputs_on_disk_are_bound_too_and_single_submits_are_not():
         send(story, [replace(story.submit(f"k{n}"), is_chosen=n % 3 != 2, favours="v") for n in range(9)])
         job = story.leader.apps[1].service.machine.jobs[1]
         assert len(job.spool) == 5
-        unchosen.bind(job, job.queue[0].version, "v")
+        unchosen.bind(job, job.queue[:1], "v")
         assert [job.queued(number).version for number in range(1, 10)] == ["v", "v", ""] * 3
 
 

@@ -20,7 +20,6 @@ from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
     BATCH_BYTES,
     BATCH_INPUTS,
-    FIRST_KEYS,
     DescribeJob,
     Submit,
     SubmitMany,
@@ -72,8 +71,6 @@ class Enqueuer:
             if ahead and not self._follows_job:
                 yield self._choose_version(ahead[0])
             for batch in chain(ahead, batches):
-                if batch is not ahead[0] and self._model.version == UNDECIDED and not self._follows_job:
-                    yield self._follow_shard(ahead[0])
                 if is_guess:
                     yield guess.check(batch, self._model.version, self._in_time())
                 yield self._send([item for item in batch if not item.is_answered])
@@ -173,6 +170,7 @@ class Enqueuer:
     async def _choose_version(self, first: list[Item]) -> None:
         """Where nothing shows which version to take, the shard chooses one when the inputs start."""
         model, found = self._model, self._found
+        model.follows = found.submitted + 1
         if not found.served:
             model.favours = (found.is_proven and found.stored) or UNDECIDED
         elif not on_trial(found):
@@ -180,17 +178,11 @@ class Enqueuer:
         elif probed := await probe(
             self._caller, self._in_time(), self._submits(first[:PROBES]), found.served
         ):
-            model.version = probed.version if probed.has_graded else UNDECIDED
+            model.version, model.favours = probed.version if probed.has_graded else UNDECIDED, probed.favours
             for item, answer in zip(first, probed.taken.answers, strict=False):
                 if not isinstance(answer, int):
                     break  # it is sent again, and no later input may pass it
                 item.round = answer
-
-    async def _follow_shard(self, first: list[Item]) -> None:
-        """Once the first inputs have a grade, the rest name its version."""
-        await self._look_up([item.key for item in first[:FIRST_KEYS]], False)
-        if self._found.served and self._found.is_proven:
-            self._model.version = self._found.stored
 
     def _call(self, submits: list[Submit]) -> SubmitMany:
         model = self._model

@@ -14,7 +14,7 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from tallyhouse.errors import Expired, Overloaded, Unavailable
-from tallyhouse.model.job import JobInfo
+from tallyhouse.model.job import TRYING, JobInfo
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
@@ -71,6 +71,11 @@ class Probed(NamedTuple):
     version: str | None
     taken: Taken  # the probes, under that version
     has_graded: bool = False
+
+    @property
+    def favours(self) -> str:
+        """For the rest of the run, if the shard must go on with the trial."""
+        return TRYING + (self.version or "")
 
 
 async def probe(caller: Caller, ask: Ask, submits: list[Submit], versions: list[str | None]) -> Probed | None:

@@ -21,6 +21,7 @@ PRIORITY = 1000  # the highest, and negated the lowest
 ANY_VERSION = "*"
 UNDECIDED = ""  # in place of a version that the leader has yet to choose
 UNCHOSEN = "\0"  # likewise for all of a run's queued inputs, followed by the version that it favours, if any
+TRYING = "\1"  # before a favoured version that has yet to show that it works
 
 
 class Need(Struct, frozen=True, array_like=True):

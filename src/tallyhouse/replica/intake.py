@@ -112,9 +112,8 @@ class Intake:
             questions.check_judges(job, call)  # which is no one key's conflict
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
         slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait or job.over_budget
-        submitted = job.submitted
         lack = self._lack_of_workers(job, call) if self._leader().sessions.knows_fleet else ""
-        return Taken(answers, job.opened, job.sealed, submitted, lack, slowdown, job.settled)
+        return Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled)
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])
@@ -145,8 +144,10 @@ class Intake:
         job = await self.job(call.job)
         questions.check_judges(job, call)
         tags, submitted = job.spec.need.tags, job.submitted
+        if call.of_round:
+            return Versions([], keys.version_for(self._shard.machine, job, call.of_round), tags, submitted)
         if (named := job.spec.version or call.version) != UNDECIDED:
-            return Versions([named], named, tags, submitted)
+            return Versions([named], named, tags, submitted, is_the_jobs=bool(job.spec.version))
         firsts = await self._rounds_by_key(job, call.keys[:FIRST_KEYS])
         found = firsts | await self._rounds_by_key(job, call.keys[FIRST_KEYS:])
         by_key = list(found.values())
@@ -162,8 +163,7 @@ class Intake:
         known = graders or [version for version, _ in others.most_common()]
         await self._await_judges(job, call, known or self._leader().fleet.awaited(job, until + 1))
         graded = {version: (first[version], every[version]) for version in every}
-        fleet = self._leader().fleet
-        if served := fleet.for_a_run(job, graded, others):
+        if served := (fleet := self._leader().fleet).for_a_run(job, graded, others):
             settled = [asked for asked in rounds if asked.status != "unsealed"]
             proven = graders_of(job, settled) + fleet.proven(job, until + 1)
             best, is_proven = served[0], served[0] in proven
@@ -197,8 +197,8 @@ class Intake:
 
     async def _join(self, job: Job, calls: list[Submit]) -> list[Outcome]:
         """A repeat of a call that took effect is never told that nothing was changed."""
-        refusal = self._lines.refusal(job.id)
-        if not refusal:
+        calls = [questions.with_runs_version(job, call) if call.follows else call for call in calls]
+        if not (refusal := self._lines.refusal(job.id)):
             return await self._lines.join(job.id, calls) if calls else []
         are_let_in = [call.resent or label_of(call) in job.labels for call in calls]
         let_in = list(compress(calls, are_let_in))

@@ -40,9 +40,10 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
     for given, theirs in by_version.items():
         await insist(x, job, given, *theirs)
     caller, ask, unnamed = x.caller(job), x.shard_of(job), by_version[None]
-    probed = await _choose_version(x, job, submits, unnamed) if unnamed else None
+    found = await _versions(x, job, unnamed) if unnamed else None
+    probed = await _choose_version(x, job, found, submits, unnamed) if found else None
     version = name_of(unnamed[0].version) if unnamed else x.body.version
-    for submit in unnamed if version == job.spec.version else ():
+    for submit in unnamed if found and found.is_the_jobs else ():
         submit.version = UNDECIDED  # they follow the job's, which may be removed while they are queued
     answers = probed.taken.answers if probed else []
     rest = submits[len(answers) :]
@@ -60,18 +61,20 @@ async def submit_batch(x: Exchange, job: JobInfo) -> bytes:
 
 
 async def _choose_version(
-    x: Exchange, job: JobInfo, submits: list[Submit], unnamed: list[Submit]
+    x: Exchange, job: JobInfo, found: Versions, submits: list[Submit], unnamed: list[Submit]
 ) -> Probed | None:
     """For the unnamed submits. If no probe shows one to work, many are left to the shard's trial."""
     for submit in unnamed:
         submit.is_chosen = True
-    found = await _versions(x, job, unnamed)
-    first = list(takewhile(lambda submit: submit.version == UNDECIDED, submits))
+    first = list(takewhile(lambda submit: submit.version == UNDECIDED and not submit.follows, submits))
     may_probe = first and all(submit.after is None for submit in submits)
     probed = await probe(x.caller(job), x.shard_of(job), first, on_trial(found)) if may_probe else None
     if not on_trial(found) or len(unnamed) <= PROBES or (probed and probed.has_graded):
         for submit in unnamed:
             submit.version = probed.version if probed else found.served[0] if found.served else found.stored
+    elif probed:
+        for submit in unnamed:
+            submit.favours = probed.favours
     return probed
 
 

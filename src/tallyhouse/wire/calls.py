@@ -82,7 +82,8 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     owner: Owner = b""
     meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
     withdraws: bool = False  # a new round's input, in the entry that queues it, as its run is out of time
-    favours: Annotated[str, Meta(max_length=limits.NAME_CHARS)] = UNDECIDED  # see `run_version`
+    favours: Annotated[str, Meta(max_length=limits.NAME_CHARS + 1)] = UNDECIDED  # see `run_version`
+    follows: int = 0  # an earlier round of that run, whose version it takes if the shard has chosen since
 
     @property
     def shared_bytes(self) -> int:
@@ -148,6 +149,7 @@ class FindVersions(Insisting, kw_only=True):
     until: int | None = None  # the last round from before the run, whose own say nothing of the file
     has_more: bool = False  # keys that cannot be seen yet. If these are new, the job's other grades decide.
     by_key: bool = False  # it asks for `graders`
+    of_round: int = 0  # it asks only what that was queued with, as `stored`: UNDECIDED once it has settled
 
 
 class Versions(Struct, array_like=True):
@@ -159,6 +161,7 @@ class Versions(Struct, array_like=True):
     graders: dict[str, list[str | None]] = {}  # by key: the served versions that have graded it
     is_tied: bool = False  # another has graded as many of these keys, so further ones may change the best
     may_gain: bool = False  # the best is not proven, and another version's workers may be reconnecting
+    is_the_jobs: bool = False  # the job names it
 
 
 def new_requests(count: int) -> list[bytes]:

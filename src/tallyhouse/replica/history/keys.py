@@ -19,7 +19,8 @@ from tallyhouse.rounds.replicated.jobs import input_hash_of
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.spooling.blocks import with_terms
-from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.state import Job, Queued, is_unchosen
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
 
@@ -99,6 +100,14 @@ async def sample_graders(archive: Archive, job: Job) -> list[str | None]:
             if (size := size + len(body)) > SAMPLE_BYTES:
                 break
     return [version for version in graders if version not in (ANY_VERSION, UNDECIDED)]
+
+
+def version_for(machine: Machine, job: Job, number: int) -> str | None:
+    """An input that follows this round, which may be unchosen. UNDECIDED unless it is queued or open."""
+    if round_ := machine.open.get(round_key(job.id, number)):
+        is_in_run = is_unchosen(round_.asked.version) and not round_.spec.version
+        return unchosen.as_bound(job, round_.asked.version, number) if is_in_run else round_.version
+    return job.queued(number).version if job.opened < number <= job.submitted else UNDECIDED
 
 
 def _has_waves(job: Job) -> bool:

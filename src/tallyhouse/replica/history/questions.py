@@ -18,7 +18,8 @@ from tallyhouse.errors import Conflict, JobClosed
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, describe_version
 from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
 from tallyhouse.rounds.replicated.records import Asked
-from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
+from tallyhouse.rounds.replicated.state import FrozenEarlier, Job, is_unchosen
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.text import counted
 from tallyhouse.wire.calls import Insisting, Submit
 
@@ -58,6 +59,12 @@ def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Jud
     versions = served if call.version == UNDECIDED else [call.version]
     is_named = call.version != UNDECIDED and not call.is_chosen
     return Judges(frozenset([*versions, UNDECIDED]) if versions else None, spec.need.tags, is_named)
+
+
+def with_runs_version(job: Job, call: Submit) -> Submit:
+    """If the shard has chosen one, so that no other version's grade answers it."""
+    version = unchosen.as_bound(job, call.run_version, call.follows)
+    return call if is_unchosen(version) or job.spec.version else replace(call, version=version)
 
 
 def check_judges(job: Job, call: Insisting) -> None:

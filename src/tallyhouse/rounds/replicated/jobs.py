@@ -30,6 +30,7 @@ from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_
 from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 
@@ -126,7 +127,7 @@ class Jobs(dict[int, Job]):
         if not (is_spooled := self._must_spool(job, call, cost, command.may_spool)):
             self._hold(job, len(call.input), cost)
         _wake(job, clock, job.has_input)
-        version = call.run_version if self.format > 6 else call.version
+        version = unchosen.join(job, call, self.format)
         queued = Queued(call.input, call.key, label, call.request, input_hash, version, command.earlier)
         queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
         if is_spooled:

@@ -284,7 +284,7 @@ class Machine:
             job.latest_due = max(job.latest_due, started + spec.deadline)
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
         inputs, before = self.jobs.next_inputs(job, count), len(self.just_opened)
-        unchosen.bind(job, inputs[0].version, opening.version)
+        unchosen.bind(job, inputs, opening.version)
         if version > 4 and openings.are_plain(job, inputs):
             new = {each.key: each for each in openings.plain_rounds(job, inputs, opening, self.stood_still)}
             self.rounds |= new

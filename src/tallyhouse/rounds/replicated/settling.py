@@ -21,6 +21,7 @@ from tallyhouse.rounds.replicated.entry import Alike, Entry
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.rounds.replicated.versions.failing import failing_after
 from tallyhouse.wire.mesh import RETELL_S, round_key
 
@@ -75,12 +76,16 @@ class Settling:
                 self._store_names(machine.names.retell(entry.clock))
         for long_run, alike in zip(long_runs, entry.alike.values(), strict=True):
             job, like = machine.jobs[long_run.like.job_id], long_run.like
+            unchosen.note_grades(job, long_run.rounds, like.version)
             self._seal_alike(job, long_run, entry)
             machine.open_specs.add(long_run.rounds[0].spec, -len(long_run.rounds))
             latest = [replace(like, elapsed=elapsed) for elapsed in alike.elapsed[-RECENT_ROUNDS:]]
             _tally(job, [like, *latest], entry)
         for run in runs:
             job, spec = machine.jobs[run[0][1].job_id], run[0][0].spec
+            for round_, seal, _ in run if job.unchosen else ():
+                if seal.status != "short":
+                    unchosen.note_grades(job, [round_], seal.version)
             if len(run) >= LONG_RUN and entry.format > 5 and _are_alike(run):
                 theirs, seals, people = zip(*run, strict=True)
                 self._seal_alike(job, bulk.Run(seals[0], theirs, list(map(encode, seals)), people), entry)

@@ -16,6 +16,7 @@ from tallyhouse.model.seal import SealRecord, Trail
 from tallyhouse.rounds.replicated.spooling.spool import Spool
 from tallyhouse.rounds.replicated.stamps import Stamps
 from tallyhouse.rounds.replicated.versions.failing import Failing
+from tallyhouse.rounds.replicated.versions.runs import Run
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
@@ -157,6 +158,7 @@ class Job(Struct, array_like=True):
     last_settled_unopened: int = 0  # as a withdrawn input can
     stretches: tuple[Stretch, ...] = ()
     failing: tuple[Failing, ...] = ()  # since format 9
+    unchosen: tuple[Run, ...] = ()  # likewise
 
     @property
     def submitted(self) -> int:

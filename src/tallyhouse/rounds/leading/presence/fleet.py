@@ -192,7 +192,8 @@ class Fleet:
         if not is_unchosen(asked) or job.spec.version is not None:
             return self.free_choices(job, spec)[0]
         live = self._at_floor(spec) or {version: n for version, n in self.live_by_version(spec).items() if n}
-        if proven := [version for version in self.proven(job, round_.number, asked) if version in live]:
+        known = unchosen.as_bound(job, asked, round_.number), *self.proven(job, round_.number, asked)
+        if proven := [version for version in known if version in live]:
             return spec.need.at(proven[0])
         if (best := self.free_choices(job, spec)[0]).version not in live:
             return best
@@ -218,9 +219,9 @@ class Fleet:
         version = self._for_unchosen(job, asked)
         if version in self.proven(job, job.opened + 1, asked):  # but the run may have begun without it
             latest = self._machine.jobs.open_rounds(job, after=job.opened - RUN_ROUNDS)
-            return any(
-                each.asked.version == asked and each.version in live.keys() - {version} for each in latest
-            )
+            probed, others = unchosen.trying(asked), live.keys() - {version}
+            its_own = (each for each in latest if each.asked.version == asked or each.version == probed)
+            return any(each.version in others for each in its_own)
         is_other = (round_.version != version for round_ in self._machine.jobs.open_rounds(job))
         return job.open_count + opening >= TRIAL_ROUNDS or any(is_other)
 
@@ -229,14 +230,25 @@ class Fleet:
         live = self._at_floor(job.spec)
         sound = [need.version for need in self.sound(job, job.spec)]
         merits = {each: (each in sound, each != job.last_version, count) for each, count in live.items()}
-        to_try = max(merits, key=merits.__getitem__, default=UNDECIDED)
+        if (to_try := self._still_tried(job, asked)) == UNDECIDED:
+            to_try = max(merits, key=merits.__getitem__, default=UNDECIDED)
         return next((each for each in self.proven(job, job.opened + 1, asked) if each in live), to_try)
+
+    def _still_tried(self, job: Job, asked: str) -> str | None:
+        """The version of a run's probes, unless that has since failed the job or left. Then UNDECIDED."""
+        if (probed := unchosen.trying(asked)) == UNDECIDED or probed not in self._at_floor(job.spec):
+            return UNDECIDED
+        return (
+            UNDECIDED if self.setbacks.has_failed_since_before(job.id, probed, job.submitted + 1) else probed
+        )
 
     def proven(self, job: Job, number: int, asked: str = UNCHOSEN) -> list[str | None]:
         """The versions that this round's input may take with no trial, the best first.
 
         The job's last grade shows nothing for a run that began after its version had started to fail.
         """
+        if self._still_tried(job, asked) != UNDECIDED:
+            return []
         is_failing = self.setbacks.has_failed_since_before(job.id, job.last_version, number)
         return [
             each for each in unchosen.proven(job, asked) if not is_failing or asked == f"{UNCHOSEN}{each}"

@@ -13,6 +13,7 @@ from tallyhouse.rounds.replicated.inputs import LABEL_COPIES
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT
 from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.versions import unchosen
 from tallyhouse.wire.calls import Submit
 
 _COLUMNS = "key", "input", "request", "input_hash"
@@ -56,7 +57,7 @@ def all_fit(jobs: Jobs, batch: NewKeys, labels: list[bytes]) -> bool:
 def queue_all(jobs: Jobs, job: Job, batch: NewKeys, labels: list[bytes]) -> range:
     """For those that `all_fit`. Returns their rounds."""
     call, first = batch.like.call, job.submitted + 1
-    version = call.run_version if jobs.format > 6 else call.version
+    version = unchosen.join(job, call, jobs.format)
     shared = version, (), False, (call.owner,) if call.owner else (), False, call.meta or None
     columns = batch.inputs, batch.keys, labels, batch.requests, batch.hashes
     job.queue += map(Queued, *columns, *map(repeat, shared))
