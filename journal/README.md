@@ -551,3 +551,8 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1120](bug-1120-period-index-dropped.md) | A frame's index of periods was dropped as row numbers |
 | [1121](bug-1121-model-with-date-and-binary.md) | A model with a date beside binary data was refused |
 | [1122](bug-1122-example-worker-behind-a-balancer.md) | The JavaScript worker lost its seats behind a load balancer |
+| [1060](bug-1060-run-split-over-versions.md) | One run was graded by two sound versions |
+| [1061](bug-1061-smoke-test-draws-a-file.md) | A smoke test drew a graded file to its version |
+| [1062](bug-1062-parquet-index-lost.md) | A Parquet file's named index was dropped |
+| [1063](bug-1063-sigterm-withdraws-nothing.md) | SIGTERM left a run's queued inputs to be graded |
+| [1064](bug-1064-timeout-hides-thin-grades.md) | A timeout hid the grades of thin keys |

@@ -7,12 +7,13 @@
 | A table of over 2 MiB was saved during the run. One key was graded on the start of its essay and the end of the next. | The second pass read the live file. | Every pass goes through `cli/unchanging.py`, which compares each block's hash with the first pass's, and ends at the first length. The run stops before any changed byte, and says why. |
 | `Hello,Hallo` above sentences was taken for a header. | Two words above sentences weighed enough. | Being shorter no longer suffices: one cell must be a known name, be spelt unlike its column, or stand above something other than words. Otherwise the user is asked. |
 | So were `Question,Frage` and `Time,Zeit`. | One known name sufficed, whatever lay below it. | Rows whose sentences end alike and share few words are translations. Above them, all names must be known, or one must name a side or a language. One word in two languages is no header either. |
+| So were `Source,Quelle` and `German,Deutsch`. | One name of a side or a language sufficed. | It takes a second known name, which must not be the first one's translation. More languages are known, so that their pairs need no option. |
 
 **Weighed and dropped.** Copying the file first would let the run go on, but needs as much temporary disk as the file, which may be memory.
 
-**What no fix can do.** `Source,Quelle` above sentences has the very form of `Source,Ziel`, an ordinary header, and `label,x` above `3,5` is a file of two columns. See `tests/known/test_527_usual_word_first.py`.
+**What no fix can do.** `source,quelle` above sentences that start with capitals has the very form of `source,mt` or `en,de`, which are ordinary headers, and `label,x` above `3,5` is a file of two columns. See `tests/known/test_527_usual_word_first.py`.
 
 **Tests.** `tests/client/test_changing_files.py` and `test_phrase_books.py`.
 
 **Cost.** Each pass over a large file hashes it; not measured. A table of sentences alone, under capitalised names of which none is a known one, now needs `--header`, `--key` or `--input`.
-So does one of translations under such names as `Sentence,Swahili`.
+So does one of translations under such names as `Source,Klingon`.

@@ -12,10 +12,16 @@
 A seal does not say that it had waves. So a job that gained them by one update and lost them by another still reuses such a round.
 
 **A held HTTP request** was first thought to be beyond any fix. But a node does see the delay if the connection has just opened, or part of the request has come.
-After a pause of a second there, the front asks the shard's leader whether anyone has since used the keys or settings that the request would overwrite. If so it gets a 503, as after a stall.
+If it then takes over a second to arrive, the front asks the shard's leader whether anyone has since used the keys or settings that the request would overwrite. If so it gets a 503, as after a stall.
 A held create is refused if the audit log has seen its name since, which goes by wall clocks. A delete is refused after any use.
 The first fix refused after any use of the job, and gave a slow attach a 500. An independent model tester found both.
-Over TLS on a kept connection, a pause inside the first record is missed, since the event loop shows nothing until it can decrypt it. No fix for that was tried.
+Three more ways were mended in 0.8.0:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A request was held inside its first TLS record, on a kept connection. | The event loop shows nothing until it can decrypt a record. | The front asks the kernel for each idle connection's count of bytes, every 0.1 to 0.6 s: `tests/web/test_held_records.py`. |
+| By reading: a request trickled in for seconds. | Only single pauses counted. | The time from its first byte to its last does. |
+| `curl --max-time 1` gave up in a cut and exited, and its write undid a later one, 19 times in 20. An independent model tester of the clients found it. | The kernel resends a request after a close. It sends the close only once that is acknowledged, which a node did with its reply. | On a new connection, or one that was idle for 0.2 s, the front acknowledges a change at once, and waits two round trips and 5 ms for a close. That script then had none of 20 undone. A close that is lost again, or that a proxy holds, still comes too late. |
 
 **What no fix can do.** On a connection that is kept, take two senders. One sends A, gives up without closing, and sends B by another connection. The other sends B, and then A.
 If the network holds the first one's A, the nodes get the same bytes at the same times from both, and must obey the second. Any pool of connections, or load balancer, is that second sender, so refusing it would refuse ordinary use.
@@ -24,4 +30,4 @@ The same goes for a connection whose opening is held too, and for a pause as sho
 **Tests.** `tests/client/test_right_round.py`, `tests/replica/test_latest_short.py` and `tests/web/test_held_requests.py`.
 
 **Cost.** A key's record may list up to 64 unsealed rounds more. In a job with waves, `retry="thin"` reads each graded key's seal.
-A request that paused takes one commit more, and may get a 503 though its sender still wants it. A leader remembers 20 s of calls' keys, up to 100,000. That needs a call in link protocol 8. Not measured.
+Each such change takes that much longer, and each read under TLS a system call more. A request that paused takes one commit more, and may get a 503 though its sender still wants it. A leader remembers 20 s of calls' keys, up to 100,000. That needs a call in link protocol 8. Not measured.

@@ -40,8 +40,8 @@
 | Old relays | Both are true of numbered releases. Only builds between 0.1.0 and 0.2.0 had relay protocol 1. |
 | A value over 1 MiB | aggregates.md now says that the project's workers never send one. Such a round can still be `complete`, as workers.md always said. |
 | `Retry` on the same worker, and its attempts | workers.md now mentions the move, and providers.md how the two counts differ. |
-| Checking a large file | cli.md now says what is checked. |
-| What counts as `waiting` | sizing-a-fleet.md now leaves out slowed jobs, as the code does. |
+| Checking a large file | 0.6.0 only weakened cli.md. The skim is now gone, and the promise is back: see below. |
+| What counts as `waiting` | 0.5.0 promised both that a slowed job's queue counts and that it does not, so no code can keep both. It stays out, as it was in that release. Counting it would also break "above zero for as long as more workers would help": the manual's autoscaler would hire for a whole backlog that its provider refuses. |
 | Queued inputs after `close()` at a budget | client.md now mentions the budget. |
 | A resend's outcome | protocol.md now says when it is `unknown`. |
 | `map` and a withdrawn input | client.md now mentions `Cancelled` there. |
@@ -58,5 +58,15 @@ Every change to the manual since 0.5.0 was read for this.
 | After a job loses its workers, only 32 inputs start until its patience and 3 s have passed. | The price of bug 524's fix, and a known issue. |
 | A token cannot drive a job above its priority. The queue on disk goes by the fullest replica. `submit` asks about more headers. `task_timeout` leaves out loading. A drain gives up a seat later. A task that moves after `Retry` may run twice. | Each is the fix of a worse bug, whose file has its cost. |
 | SQLite 3.16 is required. | Older ones never worked. |
+
+## Promises that 0.8.0 put back
+
+Every change to the manual since 0.5.0 was read again.
+
+| Sentence | Now |
+| --- | --- |
+| cli.md and input-files.md checked a large file only for its syntax, encoding and keys. | Every record is checked first, as is the largest against the job's fan-out: `tests/client/test_large_files.py` and `test_true_reports.py`. A million short records take 11 to 17 s and 72 to 145 MiB, where the skim took 1 to 2 s and 48 to 72 MiB, in one run each on one core of a busy host. |
+| http.md left out a pause within the first TLS record, and its advice to close the connection did not work in a cut. | Both are mended in [bug 528](bug-528-wrong-round.md). |
+| input-files.md took `Source,Quelle` for a header. | It is asked about: [bug 527](bug-527-changing-files.md). |
 
 **Cost.** A read by key over HTTP takes two commits more. Not measured.

@@ -10,4 +10,4 @@
 
 **Tests.** The last four damaged files of `tests/client/test_large_files.py`.
 
-**Cost.** A slower skim. Not measured.
+**Cost.** A slower skim. Not measured. [Bug 570](bug-570-manual.md) later removed the skim.

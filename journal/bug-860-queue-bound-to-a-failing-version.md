@@ -12,7 +12,8 @@ By reading, a version was also favoured for having left the run's keys short. It
 
 **Weighed and dropped.** Binding the queue whenever a grade settles. A paused job's last open round would bind it to workers that are about to be replaced.
 
-**Limit.** Only the leader knows which versions have been failing, so after an election the last grade counts again: `tests/known/test_860_failures_forgotten.py`.
+**After an election** the last grade counted again, since only the leader knew of the failures. From shard format 9, a job notes up to eight versions that have let a round down since their last grade: `rounds/replicated/versions/failing.py`.
+A new leader takes each for one bad round, as the log does not say which were bad inputs.
 
 **Tests.** `tests/seats/test_failing_version.py`.
 

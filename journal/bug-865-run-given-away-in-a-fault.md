@@ -8,7 +8,8 @@
 
 **Fix.** A run of new keys also waits for the version of the job's last grade, and so does an unchosen queue. A `map` whose untried version has left eight inputs short, and graded none, moves to a better one.
 
-**Limit.** A job with no grade has no version to wait for. An `enqueue` that begins in such a fault keeps to the one that is served.
+A job with no grade had no version to wait for. While no served version is proven, `enqueue` and an HTTP batch now wait for any that may be reconnecting, and an unchosen queue opens only a trial.
+`map` does not wait, since it can move later, and a timed step would lose its time.
 
 **Tests.** `tests/client/test_absent_version.py`.
 

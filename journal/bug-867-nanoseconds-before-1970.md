@@ -4,7 +4,7 @@
 
 **Cause.** Such a column is read in two units, to see whether it has wrapped round. The reader rounds down and the comparison rounded toward 1970, so it seemed to have.
 
-**Fix.** The comparison rounds down too. Times inside lists and structs are still compared by a cast.
+**Fix.** The comparison rounds down too, inside lists, structs and maps as well.
 
 **Test.** `tests/client/test_spark_times.py`.
 
