@@ -233,9 +233,8 @@ class Machine:
 
     def _reinstate(self, record: Record) -> None:
         self._store(record.key, record.body, record.expires)
-        if (job := self.jobs.get(records.job_of(record.key) or 0)) and (
-            label := records.label_in(record.key)
-        ):
+        job = self.jobs.get(records.job_of(record.key) or 0)
+        if job and (label := records.label_in(record.key)):
             job.note_stored(label)
 
     def _log_seats(self, round_: Round, seats: SeatLog | bytes) -> None:
