@@ -176,7 +176,7 @@ class Retries:
             self._probe()
 
     def give_up(self) -> None:
-        """Ask nothing again. The items that have had no round, or are being recalled, are still to be sent."""
+        """Ask nothing again. Items that have had no round, or are being recalled, are still to be sent."""
         waiting = [*self.aside, *self._suspects, *itertools.chain(*self._groups), *self._unsent]
         self.aside, self._suspects, self._groups, self._unsent = [], [], deque(), deque()
         self._has_given_up, self._apart = True, False
