@@ -86,7 +86,7 @@ def test_a_replica_that_differs_takes_the_majoritys_state_and_keeps_it_through_a
     assert_survives(spoil, lambda story: [story.leader if on_leader else followers(story)[0]])
 
 
-@pytest.mark.parametrize("spoil", [change_a_request, renumber])
+@pytest.mark.parametrize("spoil", [lose_an_input, swap_inputs, change_a_request, renumber])
 def test_two_followers_that_differ_alike_lose_nothing(spoil):
     assert_survives(spoil, followers)
 

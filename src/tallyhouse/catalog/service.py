@@ -90,6 +90,9 @@ class CatalogService:
     def digest(self) -> None:
         """Its replicas are not compared."""
 
+    def replay(self, entries: list[bytes], data: bytes | None) -> None:
+        """So none is checked against its disk."""
+
     def overrule(self, error: Exception) -> None:
         """With no digest, it is never overruled."""
 

@@ -1,6 +1,6 @@
 """What a member asks of its disk, and what it is given at the start.
 
-Write and Read run in order on one thread. Save, Load and Scrub run in order on another.
+Write and Read run in order on one thread. Save, Load, Rebuild and Scrub run in order on another.
 """
 
 from collections.abc import Callable
@@ -57,6 +57,14 @@ class Load:
 
 
 @dataclass(frozen=True)
+class Rebuild:
+    """Call `digest` with the snapshot's data, or with None if its index is 0."""
+
+    snapshot_index: int
+    digest: Callable[[bytes | None], int | None]
+
+
+@dataclass(frozen=True)
 class Scrub:
     """Verify the next piece of what a restart would need: the snapshot, and the log that follows it.
 
@@ -72,8 +80,8 @@ class Snapshot:
     data: bytes
 
 
-Job = Write | Read | Save | Load | Scrub
-Result = list[Entry] | Snapshot | OSError | None
+Job = Write | Read | Save | Load | Rebuild | Scrub
+Result = list[Entry] | Snapshot | int | OSError | None
 
 
 @dataclass

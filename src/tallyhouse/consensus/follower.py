@@ -2,6 +2,7 @@
 
 import math
 
+from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
@@ -15,7 +16,7 @@ class HistoryConflictError(Exception):
 
 class Follower:
     def __init__(
-        self, leader: str, term: int, log: Log, machine: Machine, unfinished: Incoming | None
+        self, leader: str, term: int, log: Log, machine: Machine, audit: Audit, unfinished: Incoming | None
     ) -> None:
         self.leader = leader
         self.heard_at = self.overdue_at = -math.inf
@@ -28,7 +29,7 @@ class Follower:
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
         self._term = term
         self._log = log
-        self._machine = machine
+        self._machine, self._audit = machine, audit
         self._agreed: tuple[int, int] | None = None  # an index, and a majority's digest there
         self._verified = 0  # the log is known to be the leader's up to here
         self._reported = 0
@@ -62,6 +63,8 @@ class Follower:
         if self.diverged:
             return
         self.owes_digest = message.wants_digest
+        if message.wants_audit and not self._machine.backlog:
+            self._audit.ask()
         if message.agreed is not None:
             self._agreed = message.commit, message.agreed
         if log.has(message.prev_index, message.prev_term):
@@ -86,6 +89,8 @@ class Follower:
             if machine.digest() not in (None, agreed):
                 machine.overrule("its leader's")
                 return True
+            is_news, machine.agreed = machine.agreed != agreed, agreed
+            return has_applied or (is_news and machine.applied == self._log.last)
         return has_applied
 
     def chunk(self, message: Chunk) -> ChunkReceived | None:

@@ -13,6 +13,7 @@ import math
 from collections.abc import Callable
 from operator import attrgetter
 
+from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
@@ -38,12 +39,13 @@ class Leader:
         placement: Placement,
         log: Log,
         machine: Machine,
+        audit: Audit,
         output: Output,
         tuning: Tuning,
         now: float,
     ) -> None:
         self.replication = Replication(term, log, machine, output, tuning)
-        self.witnesses = Witnesses(machine, self.replication, tuning)
+        self.witnesses = Witnesses(machine, audit, self.replication, tuning)
         self.serving = False  # the service has been told to lead
         self.contact_at = -math.inf  # when it last sent something that a quorum answered
         self.membership = won
@@ -59,6 +61,7 @@ class Leader:
         self._excused_until: float | None = None
         self._review_at = self._stirred_at = now
         self._proposed = 0
+        self._has_served = False
         self._disk_kept_up_at = now
         self._disk_goal = 0  # what some follower had synced by then
         self._successor: str | None = None
@@ -74,6 +77,16 @@ class Leader:
     @property
     def is_handing_over(self) -> bool:
         return self._successor_told
+
+    @property
+    def needs_new_term(self) -> bool:
+        """Whether it could serve again after a dispute. A service leads only once in a term."""
+        return self._has_served and not self.serving and self._may_start
+
+    @property
+    def _may_start(self) -> bool:
+        machine = self._machine
+        return machine.may_serve and machine.applied >= self._first and not self.witnesses.is_awaited
 
     @property
     def is_waiting(self) -> bool:
@@ -125,14 +138,12 @@ class Leader:
 
     def step(self, now: float) -> None:
         self._commit(now)
-        self._machine.apply(now)
-        if self._machine.applied >= self._first:
-            self.witnesses.step(self._voters(), self.membership.quorum, now)
-        if self.serving and not self._machine.may_serve:
+        self._apply(now)
+        if self.serving and (self.witnesses.is_disputed or not self._machine.may_serve):
             self.serving = False
             self._machine.service.follow(now)
-        if is_new := not self.serving and self._machine.may_serve and self._machine.applied >= self._first:
-            self.serving = True
+        if is_new := not self._has_served and self._may_start:
+            self.serving = self._has_served = True
             self._machine.service.lead(self._term, now, self._machine.fed_term)
         if now >= self._review_at or self.membership.unanimous or self._placement.retiring:
             self._review(now)
@@ -151,10 +162,18 @@ class Leader:
         self._rest_or_wake(now)
         self.replication.send(now - self.contact_at, now)
 
+    def _apply(self, now: float) -> None:
+        machine, voters, quorum = self._machine, self._voters(), self.membership.quorum
+        is_own = machine.applied < self._proposed <= self._log.commit
+        if not (is_own and self.witnesses.await_entry(self._proposed, voters, quorum, now)):
+            machine.apply(now)
+            if machine.applied >= self._first:
+                self.witnesses.compare(voters, quorum, now)
+
     def wake_at(self) -> float:
         beat_at = min([self._reserves.call_at, *map(_beat_at, self.replication.peers.values())])
         if self.replication.slack_s or not self._may_propose():
-            return min(beat_at, self.witnesses.wake_at)
+            return beat_at
         return min(beat_at, self._machine.service.wake_at())
 
     def _is_sole_hope(self, heard_at: float) -> bool:
@@ -237,6 +256,8 @@ class Leader:
         if placement.me not in placement.nodes:
             ready = [node for node in ready if node in placement.nodes]
         elif self._machine.may_serve and not (placement.retiring or disk_is_behind):
+            if self.witnesses.is_disputed:  # a successor would settle that by a count
+                return
             least = min((peers[n].cramped for n in ready), default=0)
             ready = [n for n in ready if peers[n].cramped == least and least < max(placement.cramped, 1)]
             if not placement.cramped:

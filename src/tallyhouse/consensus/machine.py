@@ -20,6 +20,7 @@ class Machine:
         self.service = service
         self.applied = 0
         self.fed_index = self.fed_term = 0  # of the last entry or snapshot that the service took
+        self.agreed: int | None = None  # the last digest that it was seen to share with a quorum
         self.snapshot_index = 0
         self.snapshot_wanted = False
         self.saving = False
@@ -47,6 +48,10 @@ class Machine:
 
     def digest(self) -> int | None:
         return self.service.digest() if self.is_witness and not self.astray_at else None
+
+    def uncompared(self) -> int:
+        """`fed_index`, if the state there has yet to be compared with a quorum's. Otherwise 0."""
+        return 0 if self.digest() in (None, self.agreed) else self.fed_index
 
     def overrule(self, whose: str) -> None:
         self._go_astray(error := AstrayError(f"its state differs from {whose}"))

@@ -14,8 +14,9 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
+from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.consensus.disk import Job, Output, Result, Save, Scrub, Snapshot, Stored, Write
+from tallyhouse.consensus.disk import Job, Load, Output, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
 from tallyhouse.consensus.leader import CAUGHT_UP_ENTRIES, Leader
@@ -76,6 +77,7 @@ class Member:
         self._log = Log(stored.snapshot.position if stored.snapshot else Position())
         self._writer = Writer(stored.state, self._log, tuning)
         self._machine = Machine(service, self._log, tuning, random)
+        self._audit, self.uncompared = Audit(self._machine, self._log), self._machine.uncompared
         self._purge = Purge(self._log, self._writer, tuning, random)
         self._election = Election(self._placement, self._log, self._writer, self._output, tuning, random, now)
         self._leader: Leader | None = None
@@ -151,7 +153,9 @@ class Member:
                 self._writer.change()  # the state may be in a damaged segment, and no snapshot holds it
         elif isinstance(job, Save):
             self._saved(job, result, now)
-        elif self._leader:
+        elif job is self._audit.job:
+            self._audit.finished(result)
+        elif self._leader and isinstance(job, Read | Load):
             self._leader.replication.finished(job, result, now)
 
     def set_nodes(self, nodes: Sequence[str]) -> None:
@@ -205,7 +209,10 @@ class Member:
         slack_s = self.stalls.slack_s = self.slack_s
         if self._follower and not slack_s and self._hears_leader(now):
             due_at = min(due_at, self._follower.overdue_at)
-        behind = self._machine.backlog if self._leader else self._apply_due(now, sent=True)
+        if self._leader:
+            behind = self._machine.backlog > 0 and not self._leader.witnesses.is_awaited
+        else:
+            behind = self._apply_due(now, sent=True)
         self.wake_at = now if behind else min(due_at, now + STALL_S * 0.6 + slack_s)
         return self._take_output(is_routine)
 
@@ -215,6 +222,9 @@ class Member:
         extra_s = max(self.stalls.extra_s, self._election.leeway_s(now), asked_s)
         if self._leader and not self._leader.has_quorum(now, extra_s):
             self._abandon_term(now)
+        elif self._leader and self._leader.needs_new_term:
+            self._abandon_term(now)
+            self._election.stand(now)
         if not self._leader:
             self._follow(now)
         if self._leader:
@@ -353,7 +363,7 @@ class Member:
 
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
         follower = self._follower = self._follower or Follower(
-            node, message.term, self._log, self._machine, self._unfinished
+            node, message.term, self._log, self._machine, self._audit, self._unfinished
         )
         follower.heard_at, follower.overdue_at = now, now + self._tuning.overdue_s
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
@@ -403,9 +413,8 @@ class Member:
         if won:
             self._unfinished = None
             self._election.postpone(self._placement.me, now)
-            self._leader = Leader(
-                self._term, won, self._placement, self._log, self._machine, self._output, self._tuning, now
-            )
+            parts = self._placement, self._log, self._machine, self._audit, self._output, self._tuning
+            self._leader = Leader(self._term, won, *parts, now)
 
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
@@ -431,6 +440,9 @@ class Member:
         self._start_write(now)
         if scrub := machine.next_scrub(now):
             self._output.jobs.append(scrub)
+        if self._audit.is_running:
+            self._output.jobs += filter(None, [self._audit.next_job()])
+            return
         incoming = self._follower.incoming if self._follower else None
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):

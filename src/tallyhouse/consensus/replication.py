@@ -13,7 +13,7 @@ from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.periods import next_multiple
 
 
-@dataclass
+@dataclass(eq=False)
 class Peer:
     sent: int  # the last entry sent
     window_start: int  # entries after this one count as in flight
@@ -45,7 +45,7 @@ class Replication:
         self.peers: dict[str, Peer] = {}
         self.slack_s = self.starved_s = 0.0  # for followers to add to their timeouts
         self.asked_at = -math.inf  # when it last beat out of turn
-        self.wants_digest = False  # as in Append,
+        self.wants_digest = self.wants_audit = False  # as in Append,
         self.agreed: int | None = None  # and likewise
         self._term = term
         self._log = log
@@ -142,7 +142,14 @@ class Replication:
     def _append(self, node: str, peer: Peer, entries: list[Entry], contact_age: float, now: float) -> None:
         log = self._log
         prev = max(peer.sent, log.base)
-        terms = self.slack_s, self.starved_s, peer.is_reserve, self.wants_digest, self.agreed
+        terms = (
+            self.slack_s,
+            self.starved_s,
+            peer.is_reserve,
+            self.wants_digest,
+            self.agreed,
+            self.wants_audit,
+        )
         message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *terms)
         self._output.sends.append((node, message))
         peer.sent += len(entries)

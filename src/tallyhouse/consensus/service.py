@@ -26,8 +26,14 @@ class Service(Protocol):
     def digest(self) -> int | None:
         """The same on all replicas that have applied the same entries, or None if it is not compared."""
 
+    def replay(self, entries: list[bytes], data: bytes | None) -> int | None:
+        """The digest that these entries lead to from a snapshot or from nothing, or None if that fails.
+
+        It is called on a background thread, and leaves the service's own state alone.
+        """
+
     def overrule(self, error: AstrayError) -> None:
-        """A majority has another digest. What follows is as if `apply` had raised this."""
+        """Its digest is wrong. What follows is as if `apply` had raised this."""
 
     def work(self) -> int:
         """A count that rises with the cost of the entries that led to this state, whatever their size."""

@@ -63,7 +63,6 @@ class Tuning:
     apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
     apply_bytes: int = 4 * MIB  # likewise
     apply_gap_s: float = 0.14  # on a follower, while it hears its leader
-    witness_s: float = 0.1  # for which a leader waits to have its state confirmed: see witnesses.py
     reserve_s: float = 0.14  # for which a reserve may leave entries unsynced: see reserves.py,
     reserve_entries: int = 12  # unless they are this many, or fill a batch
     reserve_pause_s: float = 0.003  # from a commit to the next entry, without which no follower is a reserve

@@ -1,63 +1,87 @@
-"""A majority confirms the leader's state before the leader composes an entry from it.
+"""A majority confirms the leader's state before the leader answers from it, or composes an entry from it.
 
 Once such an entry has committed it is too late, since only the state that it was made from can apply it. So
-after each entry the leader asks its followers to apply it at once, and to give their digests.
+the followers apply each entry first, and give their digests. The leader then applies it and compares,
+in one step.
 
 - If a quorum has the leader's digest, it goes on, and any replica with another is astray.
-- If a quorum has some other digest, the leader is astray.
-- While a follower differs and there is no such quorum, it waits.
+- If not, and a follower differs, the state is **disputed**. The leader stops serving in that same step.
+- A count cannot settle a dispute, since two replicas can be spoilt alike. Each one checks its state against
+  its own disk (see audit.py), and those that fail are astray. The dispute lasts while any other differs.
 
-A follower that is slow, or is replaying its log, is part of the majority all the same. So when nobody is
-known to differ, the wait is short, and the leader then goes on unconfirmed. One that is starved or overloaded
-does not wait at all, since each further step would make its seals later.
+A follower that is astray, or is replaying its log, is part of the majority all the same. Only when a quorum
+needs such a one, and nobody is known to differ, does the leader go on unconfirmed.
 """
 
-import math
-from collections import Counter
-
+from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.machine import ADVICE, Machine
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.tuning import Tuning
 
 
 class Witnesses:
-    def __init__(self, machine: Machine, replication: Replication, tuning: Tuning) -> None:
-        self.is_awaited = False  # no entry may be composed
-        self.wake_at = math.inf
+    def __init__(self, machine: Machine, audit: Audit, replication: Replication, tuning: Tuning) -> None:
+        self.is_awaited = False  # the service may not start to lead, apply its own entry or compose one
+        self.is_disputed = False  # nor go on leading
         self.alarm = ""
-        self._machine, self._replication, self._tuning = machine, replication, tuning
-        self._index, self._asked_at = -1, -math.inf
+        self._machine, self._audit, self._replication, self._tuning = machine, audit, replication, tuning
+        self._asked = -1
 
-    def step(self, voters: list[Peer], quorum: int, now: float) -> None:
-        machine, replication, tuning = self._machine, self._replication, self._tuning
-        self.is_awaited, self.wake_at, self.alarm = False, math.inf, ""
-        replication.wants_digest, replication.agreed = False, None
+    def await_entry(self, index: int, voters: list[Peer], quorum: int, now: float) -> bool:
+        """Whether the leader must leave its own entry, which has committed, unapplied for now."""
+        self.is_awaited = self._machine.digest() is not None and self._lacks(index, voters, quorum, now)
+        self._replication.agreed = None
+        if self.is_awaited:
+            self._ask(index, voters, now)
+        return self.is_awaited
+
+    def compare(self, voters: list[Peer], quorum: int, now: float) -> None:
+        machine, replication, index = self._machine, self._replication, self._machine.fed_index
+        self.is_awaited = self.is_disputed = self._audit.is_running
+        replication.wants_digest = replication.wants_audit = False
+        replication.agreed, self.alarm = None, ""
         if machine.backlog or (own := machine.digest()) is None:
             return
-        able = [peer for peer in voters if peer.digest is not None]
-        digests = Counter([own, *(peer.digest for peer in able if peer.applied >= machine.fed_index)])
-        if digests[own] >= quorum:
-            replication.agreed = own
+        heard = _heard(index, voters)
+        others = [peer for peer in heard if peer.digest != own]
+        if 1 + len(heard) - len(others) >= quorum:
+            if not self._audit.is_running:
+                replication.agreed = machine.agreed = own
             return
-        if max(digests.values()) >= quorum:
-            machine.overrule("the majority's")
-            return
-        self._ask(voters, now)
-        ends_at = self._asked_at + tuning.witness_s
-        if len(digests) > 1:
-            self.is_awaited = True
-            if now >= ends_at:
-                self.alarm = f"its replicas' states differ, and it waits for a majority to agree. {ADVICE}"
-        elif now < ends_at and not replication.starved_s:
-            near = machine.fed_index - tuning.apply_entries
-            prompt = [peer for peer in able if peer.applied >= near and replication.is_live(peer, now)]
-            self.is_awaited, self.wake_at = len(prompt) + 1 >= quorum, ends_at
+        self._ask(index, voters, now)
+        self.is_disputed |= bool(others)
+        self.is_awaited = self.is_disputed or self._lacks(index, voters, quorum, now)
+        if others and not self._coming(index, voters, now):
+            replication.wants_audit = True
+            self._audit.ask()
+            nodes = " and ".join(node for node, peer in replication.peers.items() if peer in others)
+            self.alarm = (
+                f"its replicas' states differ: it disagrees with {nodes}, and waits for a majority. {ADVICE}"
+            )
 
-    def _ask(self, voters: list[Peer], now: float) -> None:
+    def _lacks(self, index: int, voters: list[Peer], quorum: int, now: float) -> bool:
+        """Whether a quorum's digests are worth waiting for."""
+        heard, coming = len(_heard(index, voters)), self._coming(index, voters, now)
+        excused = sum(peer.match >= index and not self._is_able(peer, index) for peer in voters)
+        return 1 + heard < quorum and not 1 + heard + coming < quorum <= 1 + heard + excused
+
+    def _coming(self, index: int, voters: list[Peer], now: float) -> int:
+        """How many digests will soon be heard."""
+        due = (peer for peer in voters if peer.applied < index and self._is_able(peer, index))
+        return sum(self._replication.is_live(peer, now) for peer in due)
+
+    def _is_able(self, peer: Peer, index: int) -> bool:
+        return peer.digest is not None and peer.applied >= index - self._tuning.apply_entries
+
+    def _ask(self, index: int, voters: list[Peer], now: float) -> None:
         """A reserve is asked by its next beat, if the others have not answered by then."""
         self._replication.wants_digest = True
-        if self._index != self._machine.fed_index:
-            self._index, self._asked_at = self._machine.fed_index, now
+        if self._asked != index:
+            self._asked = index
             for peer in voters:
-                if not (peer.is_reserve or self._replication.starved_s):
+                if not peer.is_reserve:
                     peer.beat_at = now
+
+
+def _heard(index: int, voters: list[Peer]) -> list[Peer]:
+    return [peer for peer in voters if peer.digest is not None and peer.applied >= index]

@@ -74,6 +74,7 @@ class Host:
             service.review_log(stored)
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
         self.stalls, self.term = self._member.stalls, self._member.term
+        self.uncompared = self._member.uncompared
         # The member has at most one job of each kind in flight, which bounds these queues.
         self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
         self._appender = Appender()

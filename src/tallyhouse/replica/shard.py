@@ -230,7 +230,9 @@ class ShardApp(App):
 
     async def answer(self, link: Link, call: Any) -> Any:
         with self.service.while_sound():
-            return await self._answer(call)
+            if isinstance(call, HistoryCall | ReadLineage | AbandonGaps):  # which need no leader
+                return await self._answer(call)
+            return await self._confirmer.once_compared(self._answer(call))
 
     async def _answer(self, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):

@@ -4,6 +4,7 @@ import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from contextlib import closing, suppress
 from itertools import groupby
 from operator import attrgetter
 
@@ -96,6 +97,15 @@ class Shard:
 
     def digest(self) -> int | None:
         return agreement.digest_of(self.machine) if self.machine.migrated_to > 6 else None
+
+    def replay(self, entries: list[bytes], data: bytes | None) -> int | None:
+        with suppress(Exception), closing(Machine() if data is None else snapshot.restore(data)) as machine:
+            for entry in entries:
+                agreement.check(machine, decoded := decode_entry(entry))
+                machine.apply(decoded, self.review.splits_of(entry))
+                machine.records = []
+            return agreement.digest_of(machine)
+        return None
 
     def overrule(self, error: AstrayError) -> None:
         self.is_astray, self.machine.records, self.seals = True, [], []

@@ -4,7 +4,19 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from tallyhouse.consensus.disk import HardState, Job, Load, Read, Result, Save, Scrub, Snapshot, Stored, Write
+from tallyhouse.consensus.disk import (
+    HardState,
+    Job,
+    Load,
+    Read,
+    Rebuild,
+    Result,
+    Save,
+    Scrub,
+    Snapshot,
+    Stored,
+    Write,
+)
 from tallyhouse.consensus.messages import Position
 from tallyhouse.storage import snapshot as snapshot_file
 from tallyhouse.storage._append import Appender
@@ -77,6 +89,8 @@ class Store:
                     return self._save(job)
                 case Load():
                     return snapshot_file.load(self._folder, self._format)
+                case Rebuild():
+                    return self._rebuild(job)
         except OSError as error:
             return error
         return None
@@ -109,6 +123,9 @@ class Store:
             stored.damage = (
                 "the disk is older than this replica's last write, and is being copied from a peer"
             )
+
+    def _rebuild(self, job: Rebuild) -> int | None:
+        return job.digest(snapshot_file.load(self._folder, self._format).data if job.snapshot_index else None)
 
     def _save(self, job: Save) -> Snapshot | None:
         self._log.remove_spent(1)

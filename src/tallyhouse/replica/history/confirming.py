@@ -6,9 +6,11 @@ A leader is current as of the time when it sent a beat that a majority then answ
 import asyncio
 import contextlib
 import math
+from collections.abc import Awaitable
 from time import monotonic
+from typing import TypeVar
 
-from tallyhouse.errors import NotLeader, Unavailable
+from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
 from tallyhouse.replica.app import Replica
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.rounds.shard import Shard
@@ -16,12 +18,15 @@ from tallyhouse.wire.calls import ConfirmJob
 
 LEADER_PATIENCE_S = 0.15  # then the reader's front looks for the leader itself, and follows an election
 
+T = TypeVar("T")
+
 
 class Confirmer:
     def __init__(self, replica: Replica, shard: Shard, peers: Peers) -> None:
         self._replica, self._shard, self._peers = replica, shard, peers
         self._waiting: list[tuple[float, asyncio.Future[None]]] = []
         self._beat_at = -math.inf
+        self._stepped = asyncio.Event()
 
     async def leads(self, since: float) -> None:
         """Returns once this replica has shown that it led at that time or later, or raises NotLeader."""
@@ -42,8 +47,34 @@ class Confirmer:
                         return
         raise _not_leader()
 
+    async def once_compared(self, answering: Awaitable[T]) -> T:
+        """Holds a reply or an error until the state that gave it has been compared with other replicas'."""
+        try:
+            reply = await answering
+        except NotLeader:
+            raise
+        except TallyhouseError:
+            await self._compared()
+            raise
+        await self._compared()
+        return reply
+
+    async def _compared(self) -> None:
+        """A leader's has been, while it serves. A follower's is by the leader's next beat or entry."""
+        host = self._replica.host
+        if self._shard.leader or not (index := host.uncompared()):
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LEADER_PATIENCE_S):
+                while host.uncompared() == index:
+                    self._stepped.clear()
+                    await self._stepped.wait()
+                return
+        raise NotLeader("this replica cannot show that its state is its shard's")
+
     def flush(self) -> None:
         """Call it after each step of consensus."""
+        self._stepped.set()
         if not self._waiting:
             return
         waiting, self._waiting = self._waiting, []
