@@ -3,7 +3,6 @@
 import hashlib
 import lzma
 from collections import defaultdict
-from contextlib import suppress
 from random import Random
 from unittest.mock import patch
 
@@ -17,7 +16,6 @@ from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.api import AddNode, IssueToken, OpenJob, RemoveNode, RevokeToken
 from tallyhouse.wire.history import one_by_one
 from tests.catalog.test_service import VIEW, spec
-from tests.sim.system.promises import Broken
 from tests.sim.system.workloads import WORKLOADS
 from tests.sim.system.world import simulate
 from tests.upgrade import summary
@@ -52,8 +50,8 @@ def _simulated_log(workload, seed):
         restored.add(shard)
         usual(shard, data, now)
 
-    with patch.object(Shard, "apply", note), patch.object(Shard, "restore", restore), suppress(Broken):
-        simulate(seed, workload=workload)  # a log must replay alike even if its run shows a known issue
+    with patch.object(Shard, "apply", note), patch.object(Shard, "restore", restore):
+        simulate(seed, workload=workload)
     log = max(logs.values(), key=len)
     while sum(map(len, log)) > LOG_BYTES:
         log.pop()
