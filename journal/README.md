@@ -444,7 +444,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [401](bug-401-mixed-builds.md) | Two builds under one format number lost seals; with kept values, views on trial, the shard's clock and `explain` |
 | [500](bug-500-restart-deletes-history.md) | Restarts alone deleted confirmed seals and keys |
 | [501](bug-501-replay-differs.md) | A replay differed from the first apply |
-| [501](bug-501-spoilt-leader.md) | Followers took the state of a leader that differed from them |
+| [501](bug-501-spoilt-leader.md) | Sound replicas took the state of spoilt ones |
 | [502](bug-502-expiry-before-the-seal.md) | Seals and inputs expired before anyone could read them |
 | [503](bug-503-saves-lost-or-old.md) | Saved states were lost, or a seat's next worker got an old one |
 | [504](bug-504-spend-lost.md) | Spend was lost, so budgets were passed |

@@ -1,30 +1,35 @@
-# Bug 501: followers took the state of a leader that differed from them
+# Bug 501: sound replicas took the state of spoilt ones
 
 **Found by** the author of the [first fix](bug-501-replay-differs.md), and kept as an expected failure. No trigger on real processes is known.
 
-**How it showed.** With two queued inputs swapped in the leader's memory, both followers raised the alarm, took its state, and the rounds had each other's keys.
+**How it showed.** With two queued inputs swapped in the leader's memory, both followers took its state, and the rounds had each other's keys.
+Release 0.7.0 let a majority overrule the leader. Two followers that were spoilt alike then outvoted a sound one, and lost or swapped confirmed inputs.
+A spoilt leader still gave one entry's replies, and an overloaded one went on unconfirmed.
 
-**Cause.** An entry's digest was checked only once that entry had committed. By then the leader had answered from it, and no other state could apply it.
+**Cause.** An entry's digest was checked only once the leader had answered from it. And neither rank nor a count says which of two states is right.
 
-**Fix.** `consensus/witnesses.py`. After each entry the followers apply it at once and give their digests, and the leader composes the next only when a majority has its own.
-If a majority has another, the leader goes astray, hands over and is mended. One against one waits for the third, and says so. A follower in the minority now finds out at the next beat, and not at the next entry.
-A replica that an upgrade from 0.5.0 held back has no say, since the best state there can be a minority's.
+**Fix.** `consensus/witnesses.py` and `audit.py`.
+
+- The followers apply each committed entry first, and give their digests. The leader applies it and compares in one step, so nothing leaves it in between. It waits however loaded it is.
+- A follower holds a reader's or a backup's reply until its state has been compared.
+- With no quorum for its digest, the leader stops serving. Each replica replays its own snapshot and log, which have checksums. One that they contradict is mended from a peer, however many agree with it.
+- No count overrules a leader that its disk bears out. The shard stops, names the nodes that differ, and deletes nothing.
 
 **Weighed and dropped.**
 
 | Way | Why not |
 | --- | --- |
-| Count the followers that are astray, and then overrule the leader | The entry that they cannot apply has committed, and its receipts are out. |
 | Followers check an entry before they acknowledge it | It is in the leader's log all the same, and a later election can commit it. |
-| Always wait for a majority's digest | A follower that replays its log would stop the shard, and promise 7 has it in the majority at once. |
+| Replay also when a quorum has the leader's digest | The first bug 501 was a replay that went wrong. One restarted follower would then overturn two sound replicas. For that reason too, a replay that fails convicts nobody. |
+| Let a majority of disks decide | Two followers that had saved their spoilt states would lose inputs again. |
+| Wait for a follower that replays its log | Promise 7 has it in the majority at once. |
 
-**What is left.** The leader replies from an entry before its result is confirmed, so one entry's replies can be wrong. With followers over 0.1 s behind, or while it is starved or overloaded, it goes on unconfirmed, as before.
-A digest cannot show a wrong entry that every replica applies alike, such as a seal combined from a spoilt value. Two followers that are spoilt alike are now the majority, so they can swap or lose confirmed inputs,
-where a sound leader used to mend them. Digests cannot tell that from a spoilt leader, which is one fault and not two.
+**What is left.** A leader and a follower that are spoilt alike confirm each other, as do two followers once one is elected. Only replaying every entry twice would show that.
+The leader goes on unconfirmed while its quorum needs a replica that is replaying or astray. Peers read each other's history without the wait.
+A digest cannot show what has had no effect on the state yet, nor a wrong entry that every replica applies alike, such as a seal combined from a spoilt value.
 
-An independent model reviewer of the tests found that a replica which was overruled in an idle shard waited for a snapshot of an entry that never came. It now asks for one of the last.
+**Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`, and `tests/faults/test_spoilt_memory.py` on real nodes. `tests/known/test_501_leader_that_differs.py` shows the spoilt quorum.
 
-**Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`. `tests/known/test_501_leader_that_differs.py` shows the wrong reply, and the spoilt majority.
-
-**Cost.** Four fields in link protocol 8, and a round trip and a follower's apply between two entries. In one pair of runs of `storm-small.toml`, side by side on a busy host, replicas took 0.64 cores against 0.56, and the p99 was 1,160 ms against 1,133.
-A shard with one replica down and two that differ now stops.
+**Cost.** A field in link protocol 9. Each reply waits for a round trip and a follower's apply, which used to come after it, and a follower's waits for up to a beat.
+In two pairs of runs of `tools/time_panels.py` on four busy cores, that was within the noise: a lone round took 15 ms against 17, and 5,900 and 6,100 sealed a second against 4,300 and 6,100.
+A dispute takes a replay, a second copy of the state in memory, and an election. A spoilt leader that has saved a snapshot since now stops its shard until an operator stops that node, where 0.7.0 overruled it.
