@@ -34,9 +34,10 @@ def receipt_before_the_sync(propose, leader, clock):
 
 @bug(RaftLeader, "_commit", BRISK.but("isolate"), "promise [12]")
 def seal_by_a_deposed_leader(commit, leader, *arguments):
-    """Once it has begun, it takes its own disk for a majority."""
+    """Once it has begun, it takes its own disk and its own digest for a majority's."""
     commit(leader, *arguments)
     if leader.serving:
+        leader._machine.is_witness = False
         leader._log.commit = max(leader._log.commit, leader._log.synced)
 
 
