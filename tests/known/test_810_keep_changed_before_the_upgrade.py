@@ -5,7 +5,7 @@ from tests.known.symptom import known, shows
 from tests.rounds.bench import Bench
 
 
-@known("before format 7, a job did not record that it had had a shorter `keep`")
+@known("before the audit log, nothing recorded that a job had had a shorter `keep`")
 def test_a_backup_misses_no_seal_that_an_old_release_was_asked_to_expire():
     machine = Bench().shard.machine
     for serial, keep in enumerate([2.0, None], 1):

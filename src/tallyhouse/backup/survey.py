@@ -47,7 +47,8 @@ class Contents:
         """Of seals that cannot have expired."""
         holes = []
         for shard, job in self.jobs:
-            kept = range(self._first_kept(self.machines[shard], job), job.sealed + 1)
+            first = max(self._first_kept(self.machines[shard], job), job.last_of_unknown_keep + 1)
+            kept = range(first, job.sealed + 1)
             if missing := len(kept) - self.seals.get(job.id, b"").count(1, kept.start, kept.stop):
                 holes.append(f"job {job.name!r} lacks {missing:,} of its {counted(job.sealed, 'seal')}")
         return holes

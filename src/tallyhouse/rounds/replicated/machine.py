@@ -28,7 +28,7 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.rounds import abridging, agreement
+from tallyhouse.rounds import abridging, agreement, migrations
 from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
 from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
@@ -128,13 +128,7 @@ class Machine:
             for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
                 job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
-        if self.migrated_to <= 3 < entry.format:
-            self._mend_labels()
-        if self.migrated_to <= 4 < entry.format:
-            self.jobs.renew_defaults()
-        for round_ in self.open.values() if self.migrated_to <= 6 < entry.format else ():
-            job = self.jobs[job_of(round_.key)]  # formats before 5 did not keep this
-            job.latest_due = max(job.latest_due, round_.due)
+        migrations.migrate(self.jobs, self.migrated_to, entry.format)
         self.migrated_to = max(self.migrated_to, entry.format)
         for record in entry.reinstated:
             self._reinstate(record)
@@ -224,12 +218,6 @@ class Machine:
         """
         job = records.job_of(record.key)
         return job is not None and 0 < record.seq <= self.seq and job not in self.jobs
-
-    def _mend_labels(self) -> None:
-        """Before format 4, a close or a restore could drop an unsealed round's label. It changes no other."""
-        for job in self.jobs.values():
-            opened = ((round_.number, round_.asked) for round_ in self.jobs.open_rounds(job))
-            job.labels = job.labels_for([*opened, *enumerate(job.queue, job.opened + 1)]) | job.labels
 
     def _reinstate(self, record: Record) -> None:
         self._store(record.key, record.body, record.expires)

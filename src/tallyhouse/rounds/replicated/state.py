@@ -159,6 +159,7 @@ class Job(Struct, array_like=True):
     stretches: tuple[Stretch, ...] = ()
     failing: tuple[Failing, ...] = ()  # since format 9
     unchosen: tuple[Run, ...] = ()  # likewise
+    last_of_unknown_keep: int = 0  # rounds up to this one may have opened with any
 
     @property
     def submitted(self) -> int:
