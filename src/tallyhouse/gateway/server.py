@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import os
 import random
 from collections.abc import Callable
+from functools import cache
 from time import monotonic, process_time
 from typing import Any, cast
 
@@ -35,6 +37,15 @@ BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_LOOKS = 4  # in a row with no leader, after which workers are sent elsewhere
 RECALL_S = 5.0  # for a follower's answer
 
+log = logging.getLogger(__name__)
+
+
+@cache
+def _warn_once(limit: str) -> None:
+    log.warning(
+        "the gateway turns workers away: it is near its limit on %s; add gateways, or raise that", limit
+    )
+
 
 class Server:
     def __init__(self, config: NodeConfig, index: int, siblings: int | None = None) -> None:
@@ -50,6 +61,8 @@ class Server:
         self.sockets = Sockets(
             listener, config.server_tls, self.core.numbers, connections.connect, connections.close_all
         )
+        connections.room.most["open files"] = self.sockets.room
+        connections.room.on_refusal = _warn_once
         self.stopping = False
         self._links: dict[int, Link] = {}  # where each shard's session came from
         self._unled = 0  # looks in a row

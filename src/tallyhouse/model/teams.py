@@ -30,7 +30,7 @@ def sees_worker(viewer: Viewer, team: str) -> bool:
     return viewer in (None, team) or team == SHARED
 
 
-def has_little(held: float, total: float, limit: int, reserve: float = RESERVE) -> bool:
+def has_little(held: float, total: float, limit: float, reserve: float = RESERVE) -> bool:
     """Whether the holder of this part of the total may go past the limit. It leaves more than it takes."""
     return held <= (limit * (1 + reserve) - total) / 2
 

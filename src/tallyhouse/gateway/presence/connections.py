@@ -17,6 +17,7 @@ from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.presence.team_room import TeamRoom
 from tallyhouse.gateway.presence.uploads import Uploads
 from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
@@ -58,6 +59,7 @@ class Connections:
         self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
         self.inventories = Inventories(roster, self.streams.between_frames)
         self.uploads = Uploads(roster, relays)
+        self.room = TeamRoom(len(roster.worker))
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
         self.unwelcomed = 0  # connections that waited as long as a worker does, while this gateway stalled
@@ -103,7 +105,16 @@ class Connections:
 
     def greet(self, greetings: list[Greeting], now: float) -> Column:
         """Returns the connections of the workers that have joined."""
-        arrivals = self._admit(greetings, now)
+        arrivals, here = self._admit(greetings, now), self._roster.connection_of
+        if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
+            self._roster.moving[old] = True
+            self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
+        for connection, (_, hello) in list(arrivals.items()):
+            try:
+                self.room.take(connection, hello.token, self._relays.is_relayed.item(connection))
+            except Overloaded as error:
+                del arrivals[connection]
+                self.reject(connection, error)
         connections = np.array(list(arrivals), np.intp)
         if not arrivals:
             return connections
@@ -111,10 +122,6 @@ class Connections:
         for place in true_at(~self._relays.is_relayed[connections]).tolist():
             came[place] = self._came.get(connections.item(place), came[place])
             self._trust(connections.item(place))
-        here = self._roster.connection_of
-        if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
-            self._roster.moving[old] = True
-            self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
         joined = [hello.identity for _, hello in arrivals.values()].count(b"")
         self.counters += Counter(reconnected=len(arrivals) - joined, joined=joined)
         self._roster.join(arrivals, now)
@@ -149,6 +156,7 @@ class Connections:
         closed = [connection for connection in dict.fromkeys(connections) if connection in self.streams]
         for connection in closed:
             self.streams.close(connection)
+            self.room.give_back(connection)
             self._identities.pop(connection, None)
             if self._strangers.pop(connection, None) is not None:
                 waited_s = self.opened_until - self._came.pop(connection)
@@ -282,6 +290,7 @@ class Connections:
         self._authorize(hello.token)
         if self.shut:
             raise Unavailable(self.shut)
+        self.room.take(connection, hello.token, is_link=True)
         self._relays.open(connection, hello, now)
         self._trust(connection)
         self._welcome_link(connection)

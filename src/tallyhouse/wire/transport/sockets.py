@@ -39,6 +39,7 @@ BACKLOG_BYTES = 32 * limits.MIB  # unsent, for one worker
 BACKLOG_WRITES = 4096
 BACKLOGS_BYTES = 1024 * limits.MIB  # for all; past it, the worker that has had one for longest is dropped
 SPARE_FILES = 400
+OWN_FILES = 40  # about, that a process has open before any connection
 COMPLAINT_GAP_S = 10.0
 LISTENER = 0  # in place of a connection's number
 
@@ -119,6 +120,11 @@ class Sockets:
         self._complained_at = -math.inf
         self._modes = bytearray(numbers.limit)
         self._descriptors = array("i", [0]) * numbers.limit
+
+    @property
+    def room(self) -> int:
+        """About how many connections the limit on open files allows."""
+        return self._most - OWN_FILES
 
     @property
     def busy(self) -> bool:
