@@ -2,12 +2,12 @@
 
 import math
 
-from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Position
 from tallyhouse.consensus.transfer import Incoming
+from tallyhouse.consensus.witnesses import Audit
 
 
 class HistoryConflictError(Exception):

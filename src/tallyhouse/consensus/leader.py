@@ -13,7 +13,6 @@ import math
 from collections.abc import Callable
 from operator import attrgetter
 
-from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.disk import Output
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
@@ -23,7 +22,7 @@ from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.reserves import Reserves
 from tallyhouse.consensus.tuning import Tuning
-from tallyhouse.consensus.witnesses import Witnesses
+from tallyhouse.consensus.witnesses import Audit, Witnesses
 from tallyhouse.stalls import STALL_S
 
 CAUGHT_UP_ENTRIES = 16

@@ -14,7 +14,6 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
-from tallyhouse.consensus.audit import Audit
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Job, Load, Output, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
@@ -42,6 +41,7 @@ from tallyhouse.consensus.purge import Purge
 from tallyhouse.consensus.service import MemberStatus, Role, Service
 from tallyhouse.consensus.transfer import Incoming
 from tallyhouse.consensus.tuning import Tuning
+from tallyhouse.consensus.witnesses import Audit
 from tallyhouse.consensus.writer import Writer
 from tallyhouse.stalls import STALL_S, Stalls
 

@@ -39,7 +39,7 @@ class Append(_Message, frozen=True, tag="raft.append"):
     may_wait: bool = False  # the follower need not sync at once: see reserves.py
     wants_digest: bool = False  # the follower should apply at once, and reply: see witnesses.py
     agreed: int | None = None  # a majority's digest at `commit`
-    wants_audit: bool = False  # the follower should check its state against its disk: see audit.py
+    wants_audit: bool = False  # the follower should check its state against its disk
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):

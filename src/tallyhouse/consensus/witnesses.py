@@ -7,16 +7,69 @@ in one step.
 - If a quorum has the leader's digest, it goes on, and any replica with another is astray.
 - If not, and a follower differs, the state is **disputed**. The leader stops serving in that same step.
 - A count cannot settle a dispute, since two replicas can be spoilt alike. Each one checks its state against
-  its own disk (see audit.py), and those that fail are astray. The dispute lasts while any other differs.
+  its own disk, and those that fail are astray. The dispute lasts while any other differs.
 
 A follower that is astray, or is replaying its log, is part of the majority all the same. Only when a quorum
 needs such a one, and nobody is known to differ, does the leader go on unconfirmed.
 """
 
-from tallyhouse.consensus.audit import Audit
+from functools import partial
+
+from tallyhouse.consensus.disk import Read, Rebuild, Result
+from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import ADVICE, Machine
+from tallyhouse.consensus.messages import Entry
 from tallyhouse.consensus.replication import Peer, Replication
 from tallyhouse.consensus.tuning import Tuning
+
+
+class Audit:
+    """Checks the state in memory, which has no checksum, against this replica's own snapshot and log.
+
+    If their replay ends with another digest, the replica is astray. A replay that fails shows nothing.
+    """
+
+    def __init__(self, machine: Machine, log: Log) -> None:
+        self.is_running = False  # no snapshot may be saved meanwhile, or it would bear out any state
+        self.job: Read | Rebuild | None = None  # in flight
+        self._machine, self._log = machine, log
+        self._read: list[Entry] = []  # the first of those that follow the snapshot
+        self._index = -1  # up to which it last replayed,
+        self._digest: int | None = None  # and what that gave
+
+    def ask(self) -> None:
+        if self._index != self._machine.fed_index:
+            self.is_running = True
+        elif not self.is_running:
+            self._judge()
+
+    def next_job(self) -> Read | Rebuild | None:
+        machine, log = self._machine, self._log
+        if self.job or machine.saving:
+            return None
+        first = machine.snapshot_index + len(self._read) + 1
+        if first <= log.evicted:
+            self.job = Read(first, log.evicted)
+        else:
+            entries, self._read = self._read + log.entries(first, machine.applied), []
+            replay = partial(machine.service.replay, [each.data for each in entries if each.data is not None])
+            self._index, self.job = machine.fed_index, Rebuild(machine.snapshot_index, replay)
+        return self.job
+
+    def finished(self, result: Result) -> None:
+        self.job = None
+        if isinstance(result, list):
+            self._read += result
+        else:
+            self.is_running, self._read, self._digest = False, [], result if isinstance(result, int) else None
+            self._index = self._machine.fed_index if isinstance(result, OSError) else self._index
+            self._judge()
+
+    def _judge(self) -> None:
+        machine = self._machine
+        is_telling = self._digest is not None and self._index == machine.fed_index
+        if is_telling and machine.digest() not in (None, self._digest):
+            machine.overrule("what its own snapshot and log give")
 
 
 class Witnesses:
