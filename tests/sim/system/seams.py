@@ -160,7 +160,7 @@ class Listener:
 class Sockets:
     """A gateway's or a relay's worker connections. Bytes gather here even while its process is paused."""
 
-    busy, backlogged, unwelcomed = False, (), 0
+    busy, backlogged, unwelcomed, room = False, (), 0, math.inf
 
     def __init__(self, listener, tls, numbers, opened, closed):
         self._listener, self._numbers = listener, numbers
