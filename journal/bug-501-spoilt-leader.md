@@ -11,7 +11,7 @@ A spoilt leader still gave one entry's replies, and an overloaded one went on un
 **Fix.** `consensus/witnesses.py` and `audit.py`.
 
 - The followers apply each committed entry first, and give their digests. The leader applies it and compares in one step, so nothing leaves it in between. It waits however loaded it is.
-- A follower holds a reader's or a backup's reply until its state has been compared.
+- A follower holds a reader's reply until its state has been compared.
 - With no quorum for its digest, the leader stops serving. Each replica replays its own snapshot and log, which have checksums. One that they contradict is mended from a peer, however many agree with it.
 - No count overrules a leader that its disk bears out. The shard stops, names the nodes that differ, and deletes nothing.
 
@@ -25,7 +25,7 @@ A spoilt leader still gave one entry's replies, and an overloaded one went on un
 | Wait for a follower that replays its log | Promise 7 has it in the majority at once. |
 
 **What is left.** A leader and a follower that are spoilt alike confirm each other, as do two followers once one is elected. Only replaying every entry twice would show that.
-The leader goes on unconfirmed while its quorum needs a replica that is replaying or astray. Peers read each other's history without the wait.
+The leader goes on unconfirmed while its quorum needs a replica that is replaying or astray. Peers and backups copy history without the wait, since they must work with no leader.
 A digest cannot show what has had no effect on the state yet, nor a wrong entry that every replica applies alike, such as a seal combined from a spoilt value.
 
 **Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`, and `tests/faults/test_spoilt_memory.py` on real nodes. `tests/known/test_501_leader_that_differs.py` shows the spoilt quorum.

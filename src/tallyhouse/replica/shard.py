@@ -49,7 +49,7 @@ from tallyhouse.rounds.replicated.specs import changed_spec
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.storage.record import owner_of
-from tallyhouse.wire.backup import BackupCall, Export, Place, ReadIndex
+from tallyhouse.wire.backup import BackupCall, Export, ExportHistory, Place, ReadIndex
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
@@ -232,7 +232,7 @@ class ShardApp(App):
 
     async def answer(self, link: Link, call: Any) -> Any:
         with self.service.while_sound():
-            if isinstance(call, HistoryCall | ReadLineage | AbandonGaps):  # which need no leader
+            if isinstance(call, HistoryCall | ExportHistory | ReadLineage | AbandonGaps):  # need no leader
                 return await self._answer(call)
             return await self._confirmer.once_compared(self._answer(call))
 
