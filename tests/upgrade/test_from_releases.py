@@ -17,6 +17,8 @@ from tallyhouse.replica.anchor import boot_id
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
+from tests.cli.test_admin import serving as nodes_serving
+from tests.cli.test_admin import wait_for_status
 from tests.operations.helpers import reserved, restored, run
 from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
@@ -212,23 +214,36 @@ def check_queue_on_disk(cluster, client, expected):
             assert sizes == [(str(number), 1_000_000 + number) for number in range(70)]
 
 
+def check_open_rounds(cluster, client, expected):
+    for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
+        for role, (identity, ticket) in hands.items():
+            with contextlib.closing(ByHand(cluster.profile("worker"), "no longer offered")) as hand:
+                hand._identity = identity
+                hand.connect("b")
+                hand.answer(ticket, 10 if role == "answered" else 100)
+                assert hand.outcome(ticket) == 1
+        seal = client.job(name).submit("open", key="open").result(WAIT_S)
+        assert (seal.round, seal.status, seal.value) == (1, "complete", 210)
+
+
 def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path):
     check_old_seals(upgraded, expected, tmp_path)
     with th.connect(upgraded.profile()) as client:
         check_old_keys(client, expected)
         check_old_drivers_attach(client, expected)
         check_old_keys_belong_to_their_version(client, expected)
-        for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
-            for role, (identity, ticket) in hands.items():
-                with contextlib.closing(ByHand(upgraded.profile("worker"), "no longer offered")) as hand:
-                    hand._identity = identity
-                    hand.connect("b")
-                    hand.answer(ticket, 10 if role == "answered" else 100)
-                    assert hand.outcome(ticket) == 1
-            seal = client.job(name).submit("open", key="open").result(WAIT_S)
-            assert (seal.round, seal.status, seal.value) == (1, "complete", 210)
+        check_open_rounds(upgraded, client, expected)
         check_work_goes_on(upgraded, client)
         check_queue_on_disk(upgraded, client, expected)
+
+
+@pytest.mark.parametrize("release", ["0.1.0"], indirect=True)
+@pytest.mark.parametrize("upgraded", ["same boot"], indirect=True)
+def test_two_replicas_go_on_though_an_old_snapshot_left_out_what_the_log_has(upgraded, expected):
+    wait_for_status(upgraded, nodes_serving("abc"))
+    upgraded.terminate("a")
+    with th.connect(upgraded.profile()) as client:
+        check_open_rounds(upgraded, client, expected)
 
 
 def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):

@@ -31,12 +31,18 @@ def lineage_of(shard: Shard) -> Lineage:
 
 
 def is_due(shard: Shard) -> bool:
-    return (shard.review.last_format or shard.machine.jobs.format) in FORMATS
+    """Older replicas can differ too, by what their snapshots left out. Any of those states will do."""
+    return _format_of(shard) <= max(FORMATS)
+
+
+def _format_of(shard: Shard) -> int:
+    return shard.review.last_format or shard.machine.jobs.format
 
 
 async def release_once_chosen(host: Host, shard: Shard, peers: Peers) -> None:
     elected_at, reviewed_by = math.inf, monotonic() + REVIEW_S
-    while shard.machine.migrated_to <= max(FORMATS) and monotonic() < elected_at + BETTER_S:
+    has_choice = _format_of(shard) in FORMATS
+    while has_choice and shard.machine.migrated_to <= max(FORMATS) and monotonic() < elected_at + BETTER_S:
         await asyncio.sleep(LOOK_S)
         status = host.status()
         if peers.starting and monotonic() < reviewed_by:  # see rounds/regrouping.py
