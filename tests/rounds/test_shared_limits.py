@@ -70,6 +70,15 @@ def test_the_job_that_holds_the_seats_is_the_one_that_waits(crowded):
     assert "holds 510 seats" in leader.why_blocked(jobs[1]) and not leader.why_blocked(jobs[2])
 
 
+def test_rounds_that_no_worker_had_hold_no_seats_for_late_work(monkeypatch):
+    monkeypatch.setattr(capacity, "SEATS_HELD", 1000)
+    bench = Bench(workers=0, deadline=0.05, late_window=3600)
+    burst(bench, [bench.submission() for _ in range(150)])
+    bench.run(15)
+    assert [seal.unoffered for seal in bench.seals] == [10] * 150
+    assert bench.follower.machine.seats_held == 0
+
+
 def test_deleting_a_job_frees_its_seats(crowded):
     crowded.change(state="deleted")
     crowded.run(1.5)

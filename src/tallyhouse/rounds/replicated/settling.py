@@ -232,7 +232,8 @@ class Settling:
         clock, version = self._machine.clock, self._machine.jobs.format
         if version > 3 and (seal.cancelled or job.state == "deleted"):
             return clock
-        is_spent = seal.fresh == seal.fanout or not round_.carries
+        had_no_worker = version > 8 and seal.unoffered == seal.fanout
+        is_spent = seal.fresh == seal.fanout or had_no_worker or not round_.carries
         if version > 1 and is_spent and (round_.spec.every is None or (has_many and version > 3)):
             return min(round_.expires, clock + RESEND_S)
         return round_.expires
