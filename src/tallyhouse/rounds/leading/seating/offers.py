@@ -5,8 +5,10 @@ A seat is dealt once, and then costs nothing while it waits. It is dealt again o
 
 - its gateway gave it back because another has an idle worker, or no worker is known to have taken it;
 - it failed, and the quorum's slack cannot cover the round's failures. In a job with no period, a round
-  that carries no late work is its input's only chance, so there a silent seat counts as a failure; or
-- it failed or its worker went silent, and the floor needs it.
+  that carries no late work is its input's only chance, so there a silent seat counts as a failure;
+- it failed or its worker went silent, and the floor needs it; or
+- its worker is stranded, so it may stay in the base until the deadline, and such seats use up much of the
+  slack. A dead machine looks like a frozen relay, and only other workers' results can make up for both.
 
 A seat whose worker is still awaited counts as silent here if waiting would leave another too little time:
 less than a task takes, and a grace in case that one is lost too.
@@ -44,7 +46,7 @@ from tallyhouse.rounds.leading.shelf import Shelf
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import UNDECIDED, Round
-from tallyhouse.timers import grace_s
+from tallyhouse.timers import LONGEST_GRACE_S, grace_s
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import QUIET_SEATS, FillSeats, Terms, job_of
@@ -164,14 +166,18 @@ class Offers:
         for_floor = 0
         if labels.fresh.bit_count() < spec.floor_count:
             for_floor = failed + silent.bit_count() + labels.unoffered.bit_count() - spare_seats(spec)
-        if past_slack <= 0 and for_floor <= 0:
+        stranded = 0
+        if round_.due - clock < LONGEST_GRACE_S and _stranded_to_spare(open_round, labels) < 0:
+            stranded = silent & _stranded(open_round, labels)
+        if past_slack <= 0 and for_floor <= 0 and not stranded:
             return 0
         if round_.due - clock < min(hold_s(job), spec.deadline / 4):
             return 0
         may_retry = ~(seats.attempts.spent | seats.failed_for_good)
         tries = bitmaps.lowest(labels.failed & may_retry, max(past_slack, for_floor))
+        tries |= stranded & may_retry
         wanted = max(past_slack, for_floor) if lost else for_floor
-        return tries | bitmaps.lowest(silent & may_retry, wanted - tries.bit_count())
+        return tries | bitmaps.lowest(silent & may_retry & ~tries, wanted - tries.bit_count())
 
     def with_workers(self, open_round: Seating, labels: Labels, seats: Bitmap) -> Bitmap:
         """As many of these seats as there are workers for, once the waiting seats have theirs."""
@@ -392,9 +398,21 @@ def losses_to_spare(open_round: Seating, labels: Labels) -> int:
     round_ = open_round.round
     lost = labels.failed | labels.silent | labels.unknown
     spare = _slack(round_.spec) - (lost if _is_only_chance(round_) else labels.failed).bit_count()
+    if round_.spec.patience_s < LONGEST_GRACE_S:
+        spare = min(spare, _stranded_to_spare(open_round, labels))
     if labels.fresh.bit_count() < round_.spec.floor_count:
         return min(spare, spare_seats(round_.spec) - (lost | labels.unoffered).bit_count())
     return spare
+
+
+def _stranded(open_round: Seating, labels: Labels) -> Bitmap:
+    return labels.unknown & whole_table(open_round).waits.stranded
+
+
+def _stranded_to_spare(open_round: Seating, labels: Labels) -> int:
+    """Half of the slack that failures leave. The rest is for slow workers."""
+    slack = max(0, _slack(open_round.round.spec) - labels.failed.bit_count())
+    return slack // 2 - _stranded(open_round, labels).bit_count()
 
 
 def _slack(spec: JobSpec) -> int:
