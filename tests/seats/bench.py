@@ -175,6 +175,12 @@ class Bench:
         self.run(0.05)
         return hired
 
+    def witness(self, node):
+        """A worker of no job, whose beats show that the node can hear."""
+        hello = Hello(protocol=PROTOCOL, token="", name="witness", handlers=[("other", None)])
+        self.workers.append(Worker(self, hello.name, None, 1, hello))
+        self.workers[-1].connect(node)
+
     def submit(self, count=1, job=1, input=0, key=None):
         for _ in range(count):
             request = next(self._requests).to_bytes(4)

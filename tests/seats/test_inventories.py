@@ -137,6 +137,7 @@ def lose(slow, fault):
 @pytest.mark.parametrize("fault", ["freeze", "hang up"])
 def test_a_worker_that_never_acknowledges_is_silent_once_it_has_died(fault, attempts):
     bench, slow = waiting_for_an_older_worker(attempts=attempts, patience=0.75)
+    bench.witness("a")
     lose(slow, fault)
     bench.run(1.4)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 2, "silent": 1}]

@@ -28,6 +28,7 @@ def assert_it_counts_the_slow_worker(bench, slow):
 
 def test_a_frozen_worker_s_seat_is_silent_within_a_second_and_a_bit():
     bench, slow = waiting_for_one(patience=0.2)
+    bench.witness("a")
     slow.freeze()
     bench.run(1.1)
     assert [(seal.status, counts(seal)) for seal in bench.seals] == [("complete", {"fresh": 2, "silent": 1})]

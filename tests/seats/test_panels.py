@@ -126,6 +126,7 @@ def test_a_seal_tells_a_seat_that_always_failed_from_one_that_also_lost_a_worker
     [first] = bench.hire("a", value=FAIL, tags=["x"])
     bench.submit(key="k")
     bench.hire("b", work_s=0, value=FAIL, tags=["x"])
+    bench.witness("a")
     first.freeze() if is_lost else first.answer()
     bench.run(2)
     assert [(seal.failed, seal.panel["x"].interrupted) for seal in bench.seals] == [(1, is_lost)]

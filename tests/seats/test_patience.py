@@ -63,6 +63,7 @@ def test_a_patience_that_is_no_time_is_refused(patience):
 @pytest.mark.parametrize("fault", ["freeze", "gateway", "election"])
 def test_a_worker_is_awaited_for_the_patience_whatever_the_cause(deadline, patience, seconds, fault):
     bench, slow = at_work(deadline, patience)
+    bench.witness("a")
     slow.freeze()
     if fault != "freeze":
         slow.node.kill()
@@ -195,6 +196,7 @@ def test_the_patience_stands_still_while_the_whole_cluster_does():
 def test_the_patience_stands_still_while_another_gateway_hears_nobody(is_deaf):
     bench, slow = at_work(patience=2)
     others = bench.hire("bbb") + [worker for worker in bench.workers if worker.node.name == "b"][:1]
+    bench.witness("a")
     slow.freeze()
     releases = [hold_frames(worker) for worker in others if is_deaf]
     bench.run(1)

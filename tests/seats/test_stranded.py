@@ -133,6 +133,44 @@ def test_the_dead_of_other_nodes_are_not_awaited_meanwhile(elects):
     assert outcome(bench) == [("complete", {"fresh": 5, "silent": 1})]
 
 
+@pytest.mark.parametrize("elects_after", [None, 0.3, 1.1])
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("patience", [0.2, 1])
+def test_a_node_that_is_cut_from_its_few_workers_keeps_their_seats(patience, workers, elects_after):
+    bench = Bench(fanout=workers + 2, deadline=3, patience=patience)
+    cut_off, _ = bench.hire("a" * workers, work_s=0.5), bench.hire("bc", work_s=0.5)
+    bench.submit()
+    bench.run(0.25)
+    strand(
+        bench, cut_off, cut_from_workers, lambda: elects_after and (bench.run(elects_after), bench.elect())
+    )
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": workers + 2})]
+
+
+def test_a_round_that_starts_meanwhile_waits_for_a_node_s_only_worker():
+    bench = Bench(deadline=2)
+    workers = bench.hire("abc", work_s=0.05)
+    bench.run(0.5)
+    strand(bench, workers[:1], cut_from_workers, lambda: (bench.run(1.1), bench.submit()))
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+def test_a_node_s_only_worker_is_awaited_for_one_way_back_and_holds_up_no_other_verdict():
+    bench = Bench(fanout=4, patience=0.2)
+    dead, _ = bench.hire("ab"), bench.hire("bc", work_s=0)
+    bench.submit()
+    bench.run(0.5)
+    for worker in dead:
+        worker.freeze()
+    for seconds in 1.1, 1.6:
+        bench.run(seconds)
+        assert bench.labels() == {"fresh": 2, "unknown": 1, "silent": 1}
+    bench.run(0.45)
+    assert outcome(bench) == [("complete", {"fresh": 2, "silent": 2})]
+
+
 def trickle(bench, uploader, seconds):
     send, upload, held = uploader.send, frame(BEAT, bytes(400_000)), []
     uploader.send = held.append

@@ -373,16 +373,22 @@ class Sessions:
         return (each for each in self._named.values() if each.name[1] == session.name[1])
 
     def _note_deafness(self, session: Session, cut_off_at: float) -> None:
-        """The silence of two workers, on one gateway or one node, may be the node's. One's is its own."""
+        """The silence of two workers, on one gateway or one node, may be the node's.
+
+        So may that of its only worker. That stops no clock, but strands the worker from its last frame.
+        """
         at, _ = session.deafness
         if at > max(session.deaf_at, session.heard - LONGEST_GRACE_S):
             siblings = list(self._on_node_of(session))
             deaf = [each for each in siblings if abs(each.deafness[0] - at) < 2 * BEAT_S]
+            hears_none = all(each in deaf or not _hears_workers(each, at) for each in siblings)
             if sum(each.deafness[1] for each in deaf) > 1:
-                if all(each in deaf or each.lost or not each.load.workers for each in siblings):
+                if hears_none:
                     session.stranded_at = max(session.stranded_at, cut_off_at)
                 session.deaf_at, session.cut_off_at = at, max(session.cut_off_at, cut_off_at)
                 self.hearing.stop(at - UNHEARD_S, at, is_deaf=cut_off_at > at - BEAT_S)
+            elif hears_none and not _hears_relays(session, at):
+                session.stranded_at = max(session.stranded_at, min(cut_off_at, session.silent_since))
 
     def _is_busy(self, since: float) -> bool:
         """Whether gateways have known of open rounds, and so had to report often, ever since then."""
@@ -448,6 +454,15 @@ class Sessions:
 
 def _lags(session: Session, clock: float) -> bool:
     return session.is_stale or session.known_at + session.leeway_s < clock - LAG_S
+
+
+def _hears_relays(session: Session, at: float) -> bool:
+    """The workers of one that has begun to lag are still in its load."""
+    return session.load.relayed > 0 and session.excused_since < at - GATEWAY_SILENT_S
+
+
+def _hears_workers(session: Session, at: float) -> bool:
+    return not session.lost and (session.load.workers > session.load.relayed or _hears_relays(session, at))
 
 
 def _may_have_workers(session: Session, clock: float) -> bool:

@@ -229,7 +229,7 @@ class SeatTable:
         elsewhere = self.waits.unheard and self.waits.unheard & ~(share.offered | share.running | self.fresh)
         share.progress = report.progress
         if elsewhere and (unheard := elsewhere & share.offered):
-            self._await_unheard(unheard, report, witness)
+            self._await_unheard(unheard, report, witness, clock)
         for progress in report.progress:
             is_for_log |= attempts.hear(witness.weigh(progress, share, clock))
             attempts.note_workers(progress, clock)
@@ -259,7 +259,7 @@ class SeatTable:
         self._unacknowledged |= seats & self.attempts.reached
         self.attempts.excused |= seats if is_sure else 0
 
-    def _await_unheard(self, seats: Bitmap, report: RoundSeats, witness: Witness) -> None:
+    def _await_unheard(self, seats: Bitmap, report: RoundSeats, witness: Witness, clock: float) -> None:
         """For awaited seats whose workers are not live when a session first tells of them."""
         dated = bitmaps.union(unpack(each.seats) for each in report.absences if not each.was_silent)
         self.waits.await_silent(
@@ -267,6 +267,8 @@ class SeatTable:
         )
         if witness.has_relapse:
             self.waits.prolong(seats, witness.silent_since)
+        if clock < witness.stranded_at + LONGEST_GRACE_S:
+            self.waits.strand(seats & ~dated, witness.stranded_at)
 
     def _await_workers(
         self, share: Share, report: RoundSeats, lost: Bitmap, witness: Witness, clock: float
@@ -304,8 +306,10 @@ class SeatTable:
                 self._unacknowledged |= silenced & unpack(progress.unheard) & self.attempts.reached
         if clock < witness.deaf_at + LONGEST_GRACE_S:
             waits.await_lost(silenced, witness.deaf_at, is_stranded=False)
+        if clock < (cut_off_at := min(witness.stranded_at, witness.cut_off_at)) + LONGEST_GRACE_S:
+            waits.await_lost(lost & ~ended, cut_off_at)
         if clock < witness.stranded_at + LONGEST_GRACE_S:
-            waits.await_lost(lost & ~ended, witness.stranded_at)
+            waits.strand(silenced, witness.stranded_at)
         return shortened
 
     def _end(self, seats: Bitmap) -> None:

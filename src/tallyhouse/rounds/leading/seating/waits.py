@@ -101,7 +101,11 @@ class Waits:
         """Their gateway or relay was lost, lags or sent them away. Or else it only heard them badly."""
         self.await_silent(seats, since)
         self.reserve(seats, since + self.grace_s)
-        if is_stranded and self.patience < LONGEST_GRACE_S:
+        if is_stranded:
+            self.strand(seats, since)
+
+    def strand(self, seats: Bitmap, since: float) -> None:
+        if self.patience < LONGEST_GRACE_S:
             self._stranded.add(seats, since)
 
     @property
