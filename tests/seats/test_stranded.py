@@ -171,6 +171,40 @@ def test_a_node_s_only_worker_is_awaited_for_one_way_back_and_holds_up_no_other_
     assert outcome(bench) == [("complete", {"fresh": 2, "silent": 2})]
 
 
+def lose_some_beside_spares(lost, **spec):
+    bench = Bench(**{"fanout": 20, "quorum": 0.8, "deadline": 2, "patience": 0.2, "late": "carry"} | spec)
+    stranded, _ = bench.hire("a" * lost), bench.hire("b" * (20 - lost), work_s=0.9)
+    bench.submit()
+    spares = bench.hire("c" * 8, work_s=0.5)
+    bench.run(0.25)
+    bench.nodes["a"].freeze(gone=True)
+    return bench, stranded, spares
+
+
+def test_spare_workers_complete_a_round_that_stranded_seats_would_leave_partial():
+    bench, _, _ = lose_some_beside_spares(6)
+    bench.run(1.3)
+    assert outcome(bench) == [("complete", {"fresh": 20})]
+
+
+def test_a_stranded_seat_stays_in_the_base_though_its_stand_in_has_died():
+    bench, _, spares = lose_some_beside_spares(6)
+    bench.witness("c")
+    bench.run(0.6)
+    assert sum(len(spare.tasks) for spare in spares) == 6
+    for spare in spares:
+        spare.hang_up()
+    bench.run(1.1)
+    assert outcome(bench) == [("partial", {"fresh": 14, "unknown": 6})]
+
+
+@pytest.mark.parametrize(("lost", "spec"), [(2, {}), (6, {"deadline": 10}), (6, {"attempts": 1})])
+def test_no_task_is_run_twice_for_few_seats_or_with_time_to_wait_or_with_one_attempt(lost, spec):
+    bench, _, spares = lose_some_beside_spares(lost, **spec)
+    bench.run(3.5)
+    assert bench.seals and not any(spare.tasks for spare in spares)
+
+
 def trickle(bench, uploader, seconds):
     send, upload, held = uploader.send, frame(BEAT, bytes(400_000)), []
     uploader.send = held.append
