@@ -30,11 +30,18 @@ def honest_status(seen):
         (at, told), fault = outcomes[0], seen.sent[work].fault
         is_late = work[:2] not in seen.seals or at > seen.sealed_at(seen.seal(*work[:2]))
         late_refusals = LATE_REFUSALS + ("job_closed",) * seen.jobs[work.job].deleted
+        if fault and told == "seat_taken" and _has_every_seat(seen, work):
+            late_refusals += (told,)
         if fault and told not in (fault, "too_old", *late_refusals * is_late):
             yield f"a bad value was not failed: {work} should be {fault}, and was told {told}"
     yield from _attempts(seen, evidence)
     yield from _versions(seen)
     yield from _ways_back(seen, evidence)
+
+
+def _has_every_seat(seen, work):
+    """Its round can then take no value, so like one that takes no late work, it need not judge any."""
+    return work[:2] in seen.seals and (seal := seen.seal(*work[:2])).fresh == seal.fanout
 
 
 def _arithmetic(plan, seal):
