@@ -5,6 +5,7 @@ import pytest
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import BEAT
 from tests.seats.bench import ABSTAIN, Bench
+from tests.seats.test_hearing import hold_frames
 from tests.seats.test_retry_moves import refuse
 from tests.seats.test_roll_call import outcome
 
@@ -76,3 +77,67 @@ def test_a_seat_with_two_workers_is_awaited_until_both_have_abstained_and_no_lon
     other.answer()
     bench.run(0.5)
     assert outcome(bench) == [("complete", {"fresh": 1, "failed": 1})]
+
+
+def test_a_seat_that_has_moved_is_awaited_until_its_last_worker_has_abstained_and_no_longer():
+    bench = Bench(fanout=2, floor=0.5, deadline=30, patience=8)
+    [first], _ = bench.hire("a"), bench.hire("a", work_s=0)
+    bench.submit()
+    [second] = bench.hire("b", value=ABSTAIN)
+    refuse(bench, first), refuse(bench, first)
+    assert first.tasks[0].outcome and second.tasks
+    bench.nodes["b"].kill()
+    bench.run(1)
+    assert bench.labels() == {"fresh": 1, "unknown": 1}
+    second.connect("c")
+    second.answer()
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 1, "failed": 1})]
+
+
+def test_a_worker_that_abstains_as_it_is_recalled_does_not_account_for_the_other():
+    bench = Bench(fanout=2, floor=0.5, deadline=30, patience=8)
+    [first], _ = bench.hire("a", value=ABSTAIN), bench.hire("a", work_s=0)
+    bench.submit()
+    [second] = bench.hire("b")
+    refuse(bench, first)
+    bench.nodes["a"].lag()
+    refuse(bench, first)
+    release = hold_frames(first)
+    first.answer()
+    bench.nodes["a"].recover()
+    bench.run(0.15)
+    bench.nodes["b"].kill()
+    release()
+    bench.run(2)
+    [open_round] = bench.shards[1].leader.rounds.awake.values()
+    assert open_round.seats.failed and open_round.seats.attempts.recalled
+    second.connect("c")
+    second.answer()
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 2})]
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_silent_worker_that_has_had_a_seat_keeps_no_other_unknown(has_answered):
+    bench = Bench(fanout=3, floor=0.1, deadline=30, patience=8)
+    _, silent = bench.hire("aa")
+    bench.submit()
+    if has_answered:
+        silent.answer()
+    bench.run(0.5)
+    silent.freeze()
+    bench.run(1.5)
+    assert bench.labels() == {"running": 1, "fresh" if has_answered else "unknown": 1, "unoffered": 1}
+
+
+def test_a_silent_worker_with_no_seat_is_awaited_beside_one_that_has_a_seat():
+    bench = Bench(fanout=4, floor=0.1, deadline=30, patience=8)
+    _, holder, spare = bench.hire("aaa")
+    spare.freeze()
+    bench.run(1.2)
+    bench.submit()
+    bench.run(0.5)
+    holder.freeze()
+    bench.run(1.5)
+    assert bench.labels() == {"running": 1, "unknown": 2, "unoffered": 1}

@@ -173,10 +173,10 @@ def test_a_node_s_only_worker_is_awaited_for_one_way_back_and_holds_up_no_other_
 
 def lose_some_beside_spares(lost, **spec):
     bench = Bench(**{"fanout": 20, "quorum": 0.8, "deadline": 2, "patience": 0.2, "late": "carry"} | spec)
-    stranded, _ = bench.hire("a" * lost), bench.hire("b" * (20 - lost), work_s=0.9)
+    stranded, _ = bench.hire("a" * lost), bench.hire("b" * (20 - lost), work_s=1.7)
     bench.submit()
     spares = bench.hire("c" * 8, work_s=0.5)
-    bench.run(0.25)
+    bench.run(0.45)
     bench.nodes["a"].freeze(gone=True)
     return bench, stranded, spares
 

@@ -67,6 +67,7 @@ class Attempts:
         self.excused = self._acknowledged = 0  # in the current attempt
         self.unacknowledged: dict[int, tuple[int, float]] = {}  # by seat: its worker, and when that was told
         self._twice_unacknowledged = 0  # by two workers in one attempt, of which that names the first
+        self.recalled: set[tuple[int, int]] = set()  # seats, each with a worker. It is not logged.
         self.moving = 0  # about to be dealt again, though their workers keep them meanwhile,
         self.doubled = 0  # and those that have been, until one of the two has let go. Neither is logged.
         self.sent = self.reached = self.dropped = self.drained = self.handed_back = (

@@ -340,8 +340,10 @@ class Offers:
         need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
         supply = self._fleet.total(need)
         unsure = supply.unsure + (supply.excused and self.sessions.excused(need, grace_s(spec.patience_s)))
-        unsure += self.sessions.unheard(need, spec.patience_s)
-        return Workers(candidates, unsure)  # no report says which of those have had a seat
+        unheard = self.sessions.unheard(need, spec.patience_s)
+        if unheard and candidates < spec.fanout:
+            unheard = self.roll_call.unseated_among(open_round, need, unheard)
+        return Workers(candidates, unsure + unheard)
 
     def _candidates(self, open_round: Seating, session: Session) -> int:
         share = open_round.seats.shares.get(session.number, _NO_SHARE)

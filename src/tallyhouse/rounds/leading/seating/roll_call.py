@@ -18,7 +18,7 @@ those names. It may be that task's worker, back without it, unless a gateway has
 
 import numpy as np
 
-from tallyhouse.model.job import UNDECIDED
+from tallyhouse.model.job import UNDECIDED, Need
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE
 from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.presence.sessions import Sessions
@@ -72,6 +72,34 @@ class RollCall:
         if (unanswered := self._unanswered(seating)) is None:
             return seating.round.spec.fanout
         return self._count_spare(seating, labels, unanswered)
+
+    def unseated_among(self, seating: Seating, need: Need, silent: int) -> int:
+        """Of so many silent workers, at most these have no seat of their own in the round."""
+        round_, table = seating.round, whole_table(seating)
+        if not (missing := self._sessions.missing(need, round_.spec.patience_s)):
+            return silent
+        table.wants_holders, holders = True, table.holders
+        held = table.taken(self._sessions.outlook) & ~table.fresh
+        unseated = missing.difference(
+            holders["worker"][bitmaps.contains(held, holders["seat"])].tolist(),
+            _answerers(round_.key, self._machine.sheets[round_.key], self.new_runs).tolist(),
+        )
+        return min(silent, len(unseated) + max(0, silent - len(missing)))
+
+    def end_finished_waits(self, open_round: OpenRound) -> None:
+        """Of seats that have moved, once every worker that was offered one has failed it or been recalled."""
+        table = open_round.seats
+        if not (table.attempts.recalled and (seats := table.failed & table.waits.shared & ~table.fresh)):
+            return
+        results, offers = self._machine.sheets[open_round.round.key], table.attempts.offers(0)
+        cells = np.frombuffer(results.cells, SEAT_OUTCOME)
+        for seat in bitmaps.numbers(seats).tolist():
+            done = {
+                worker for theirs, worker in (*table.attempts.recalled, *results.others) if theirs == seat
+            }
+            done.update([int(cells["worker"][seat])] if cells["outcome"][seat] else ())
+            if not offers.at_least(len(done) + 1, 1 << seat):
+                table.end_shared(1 << seat)
 
     def ask_for_holders(self, open_round: OpenRound) -> None:
         table = open_round.seats

@@ -124,8 +124,7 @@ class SeatTable:
         waits.share(attempts.redealt & ~unpack(log.unshared))
         waits.prolong(orphans & attempts.redealt, clock)  # the log has no wait for their earlier workers
         if done := self.failed and attempts.failed_by_all(self.failed & attempts.redealt):
-            waits.shared &= ~done
-            self._end(done)
+            self.end_shared(done)
 
     def widen(self, fanout: int) -> None:
         """For another wave."""
@@ -219,6 +218,8 @@ class SeatTable:
         share.seated, share.zones, share.withdrawn = report.seated, report.zones, unpack(report.withdrawn)
         share.finished, share.holders = report.finished, report.holders
         share.recalled = report.recalled
+        if report.recalled:
+            attempts.recalled.update(np.frombuffer(report.recalled, HOLDER).tolist())
         self._parted &= ~share.running
         self._undated &= ~share.running
         self._ended &= ~share.running
@@ -311,6 +312,10 @@ class SeatTable:
         if clock < witness.stranded_at + LONGEST_GRACE_S:
             waits.strand(silenced, witness.stranded_at)
         return shortened
+
+    def end_shared(self, seats: Bitmap) -> None:
+        self.waits.shared &= ~seats
+        self._end(seats)
 
     def _end(self, seats: Bitmap) -> None:
         self.waits.end(seats)
