@@ -41,3 +41,29 @@ Small values that each arrive whole give no sign in time either. `tests/known/te
 In one run each of `storm-small.toml` on a busy host, 1 round of 1,200 was not complete, against none, and p99 was 1,420 ms.
 With `--relay 50`, and its deaths and partition by whole machines, 97.8% were complete, against all, and p99 went from 1,174 to 2,069 ms. Every promise held.
 So `storm-machines.toml` will likely miss its bounds on both, and the other full storms may miss 99.9%. None was run at full size.
+
+## A node's only worker
+
+**Found by** four [seeds of the simulator](bug-811-red-seeds.md).
+
+**Cause.** A node doubted its own hearing only if it missed two workers. A relay that was cut off too still counted as a witness, and an election after the verdict forgot the doubt.
+
+**Fix.** A node that hears nobody strands even one worker, from its last frame. That stops no clock, so it holds up no other verdict. Tests are in `tests/seats/test_stranded.py`.
+
+**Cost.** With one worker on a node, a frozen one is awaited for 3 s, so a round of 2 s that needs it is `partial`. Five tests that timed such a freeze now give the node a second worker, and keep their bounds.
+
+## Dead machines
+
+**Weighed and dropped.** Workers could dial the nodes as soon as their relay is late, and its seats then get only the patience. But a full link behind a relay sends the same nothing as a dead machine,
+and its workers' dials would wait in the same queue. That would bring the false `complete` back.
+
+**Fix.** Promise 4 lets an awaited seat go to another worker. Stranded seats now do in a round's last 3 s, once they use over half of its slack. They stay in the base, so the round is `complete` only with a true quorum.
+
+**Cost.** One run each of `storm-small.toml --relay 50`, with its deaths and partition by whole machines, on a busy host. Every promise held.
+
+| | Complete | p99, ms | Tasks a seat | Late results counted |
+| --- | --- | --- | --- | --- |
+| 0.7.0 | 97.6% | 2,020 | 1.003 | 98.5% |
+| With the fix | 100% | 1,243 | 1.007 | 96.7% |
+
+A result that returns to a seat that another has answered is refused. So `storm-machines.toml` may miss its bounds on late results and p99. It was not run at full size. With no spare workers, such rounds are still `partial`.
