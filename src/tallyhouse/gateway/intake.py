@@ -130,7 +130,8 @@ class Intake:
         """Returns the bytes that are left."""
         if not reads.table:
             return reads
-        columns = self._roster.done, self._roster.received, self._roster.leaving, self._roster.moving
+        roster = self._roster
+        columns = roster.done, roster.received, roster.leaving, roster.moving, roster.detector.delays.stamps
         heard, sent, blobs, rests, faults = _intake.parse(
             reads.table, reads.data, between_frames, most_bytes, _values, *columns
         )

@@ -9,6 +9,7 @@ from tallyhouse.errors import ProtocolError
 
 PROTOCOL = 1  # between workers and nodes, which every release speaks
 PACED_PROTOCOL = 2  # the same with READ frames and NO_SLOT, where both ends speak it
+TIMED_PROTOCOL = 3  # and with the time in each of a worker's beats
 LINK_PROTOCOL = 9  # between nodes, and between clients and nodes
 MOST_FRAME_BYTES = 2**32 - 1  # that a header can state
 HEADER = struct.Struct("<IHH")  # payload bytes, frame type, a count that the type defines

@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 # From a worker.
 HELLO = 1  # Hello. Nothing else may be sent before WELCOME, and some frame must follow WELCOME at once.
-BEAT = 2  # RECEIVED, or empty. The gateway sends it too, empty.
+BEAT = 2  # RECEIVED, then STAMP in TIMED_PROTOCOL, or empty. The gateway sends it too, empty.
 NUMBERS = 3  # rows of kind FLOAT, INT, HELD or RELEASED
 VALUES = 4  # msgpack [rows, [blob, ...]]: rows of kind BLOB, ERROR, ABSTAINED, RETRYING or NOTE
 DRAIN = 5  # offer me nothing more. Empty if I am leaving for good, and MOVING if I will connect elsewhere.
@@ -27,10 +27,11 @@ OUTCOMES = 19  # 16 bytes each: the first twelve of a ticket, then a model.outco
 MOVE = 20  # msgpack list of node names: reconnect now, to one of these (empty: to any other node)
 HURRY = 21  # empty: a round is slower than usual, so the tasks that you have now get no lull
 NOTED = 22  # msgpack list of notes' serials, each with why it was refused, or else empty text
-READ = 23  # READ_BODY, after a connection's first bytes and then each READ_BYTES. Only in PACED_PROTOCOL.
+READ = 23  # READ_BODY, after a connection's first bytes and then each READ_BYTES. From PACED_PROTOCOL.
 
 MOVING = b"\x01"
 RECEIVED = struct.Struct("<H")  # `Hello.busy` and the tasks that have come since, modulo 65,536
+STAMP = struct.Struct("<H")  # the worker's clock in milliseconds, likewise
 READ_BODY = struct.Struct("<Qq")  # the bytes read since the welcome, and the gateway's clock in microseconds
 
 READ_BYTES = 4096

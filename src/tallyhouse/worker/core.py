@@ -20,7 +20,7 @@ import msgspec
 from tallyhouse import errors, limits, timers
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire import worker as wire
-from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, Splitter, decode, frame
+from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, TIMED_PROTOCOL, Splitter, decode, frame
 from tallyhouse.worker import results
 from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
 from tallyhouse.worker.notebook import Notebook
@@ -210,7 +210,8 @@ class WorkerCore:
             return parting
         self._told = self._done
         done = self._done & 0xFFFF
-        data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
+        stamp = wire.STAMP.pack(int(now * 1000) & 0xFFFF) if self.welcome.protocol >= TIMED_PROTOCOL else b""
+        data = _beat.pack(wire.RECEIVED.size + len(stamp), wire.BEAT, done, self._received & 0xFFFF) + stamp
         notes = self.notes if self.notes and self.welcome.notes else None
         if notes:
             data += notes.take_frames(done, now, is_last or (self.draining and not self.tasks))
@@ -381,7 +382,7 @@ class WorkerCore:
     def _greet(self, welcome: wire.Welcome, now: float) -> None:
         if self.welcome is None:
             self.wake_at = now
-            self._pacer = Pacer(now) if welcome.protocol == PACED_PROTOCOL else None
+            self._pacer = Pacer(now) if welcome.protocol >= PACED_PROTOCOL else None
             self._resume(now)
         self.welcome = welcome
         if self.notes:

@@ -18,7 +18,7 @@ from tallyhouse import blocking, limits
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.job import check_name
-from tallyhouse.wire.frames import PACED_PROTOCOL, PROTOCOL
+from tallyhouse.wire.frames import PROTOCOL, TIMED_PROTOCOL
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import offshoots, own_loop, redaction
 from tallyhouse.worker.calls import Handler, is_async
@@ -285,7 +285,7 @@ class Worker:
     def _hello(self) -> Hello:
         return Hello(
             protocol=PROTOCOL,
-            up_to=PACED_PROTOCOL,
+            up_to=TIMED_PROTOCOL,
             token=load_profile(self._profile).token,
             name=self.name or f"{socket.gethostname()}-{os.getpid()}",
             handlers=list(self._handlers),

@@ -22,7 +22,7 @@ from tallyhouse.gateway.presence.uploads import Uploads
 from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.frames import PACED_PROTOCOL, PROTOCOL, check_protocol, decode, frame
+from tallyhouse.wire.frames import PROTOCOL, TIMED_PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, OLDEST_RELAY_PROTOCOL, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
@@ -325,20 +325,21 @@ class Connections:
 
     def _welcome(self, connections: list[int], now: float) -> None:
         """Welcomes differ only in their identities, each of which starts with its worker's id."""
-        hellos, identities = self._roster.hellos, self._identities
+        hellos, identities, is_paced = self._roster.hellos, self._identities, self.uploads.is_paced
         frames = {}
         for connection in connections:
-            identity, is_paced = identities[connection], self.uploads.is_paced.item(connection)
-            head, middle, tail = self._welcomes(hellos[connection].notes, is_paced)
+            identity, hello = identities[connection], hellos[connection]
+            protocol = min(hello.up_to, TIMED_PROTOCOL) if is_paced.item(connection) else PROTOCOL
+            head, middle, tail = self._welcomes(hello.notes, protocol)
             frames[connection] = b"".join((head, identity, middle, identity[:8], tail))
         self._outbox.send(frames, now)
 
-    def _welcome_parts(self, notes: bool, is_paced: bool) -> tuple[bytes, bytes, bytes]:
+    def _welcome_parts(self, notes: bool, protocol: int) -> tuple[bytes, bytes, bytes]:
         """Of its frame: before the identity, between that and the id, and after."""
         blank = b"\xff" * IDENTITY_BYTES
         welcome = Welcome(identity=blank, worker=2**64 - 1, node=self._node, nodes=self._nodes)
         welcome.former, welcome.notes, welcome.echoes = self._former, notes, True
-        welcome.protocol = PACED_PROTOCOL if is_paced else PROTOCOL
+        welcome.protocol = protocol
         head, rest = frame(WELCOME, encode(welcome)).split(blank, 1)
         middle, tail = rest.split(blank[:8], 1)
         return head, middle, tail

@@ -5,7 +5,7 @@ to seats when a worker falls silent, returns, moves or leaves: only the lease's 
 
     live     its connection is open, and the detector hears it
     silent   its connection is open, and the detector does not
-    missed   its relay is behind, so it cannot be judged
+    missed   it cannot be judged: its relay is behind, or it is unheard on a link that has lately been full
     closed   its connection has ended, for one of the causes below
 
 A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
@@ -135,7 +135,7 @@ class Leases:
             )
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
-        """Take what `Relays.judge` returned. This sets the roster's `unsure`."""
+        """Take a column such as `Relays.judge` returns. This sets the roster's `unsure`."""
         if lost_since is None and not self._has_lag:
             return
         top, self._has_lag = slice(self._roster.top), lost_since is not None

@@ -65,7 +65,7 @@ class Roster:
         )  # how much older its last frame may be than the detector has it
         self.ready = column("ready")  # it has answered the welcome
         self.live = column("live")
-        self.unsure = column("unsure")  # it cannot be judged, since its relay is behind
+        self.unsure = column("unsure")  # it cannot be judged, since its relay or its link is behind
         self.leaving = column("leaving")  # draining, or told to move
         self.moving = column("moving")  # told to move, or returning to its relay
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
@@ -120,6 +120,7 @@ class Roster:
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
+        self.detector.delays.open(connections)
         self.returned_at[connections] = np.where(has_returned, now, -math.inf)
         self.last_return = now if has_returned.any() else self.last_return
         self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
