@@ -33,23 +33,23 @@ class Need(Struct, frozen=True, array_like=True):
     deadline: float = math.inf  # it must not be benched for missing one this long, or longer
     panel: tuple[str, ...] = ()  # it must have one of these tags too. Each seat is for one: see `of`.
     team: str = ""  # it must be of this team, or serve every team
+    timeout: float | None = None  # its job's `task_timeout`, since strikes under another do not count
 
     @property
     def untimed(self) -> "Need":
         """Needs that differ only in their deadlines are met by the same workers, and share their slots."""
-        return Need(self.handler, self.version, self.tags, math.inf, self.panel, self.team)
+        return Need(self.handler, self.version, self.tags, math.inf, self.panel, self.team, self.timeout)
 
     def at(self, version: str | None) -> "Need":
-        return Need(self.handler, version, self.tags, self.deadline, self.panel, self.team)
+        return Need(self.handler, version, self.tags, self.deadline, self.panel, self.team, self.timeout)
 
     def within(self, deadline: float) -> "Need":
-        return Need(self.handler, self.version, self.tags, deadline, self.panel, self.team)
+        return Need(self.handler, self.version, self.tags, deadline, self.panel, self.team, self.timeout)
 
     def of(self, tag: str) -> "Need":
         """For the seats of one of its panel's tags."""
-        return Need(
-            self.handler, self.version, tuple(sorted({*self.tags, tag})), self.deadline, (), self.team
-        )
+        tags = tuple(sorted({*self.tags, tag}))
+        return Need(self.handler, self.version, tags, self.deadline, (), self.team, self.timeout)
 
 
 class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
@@ -164,7 +164,15 @@ class JobSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dic
     def need(self) -> Need:
         """What the workers of any of its rounds have. A round's own need may name a version."""
         tags, panel = tuple(sorted(set(self.needs))), tuple(self.panel or ())
-        return Need(self.handler, self.version or ANY_VERSION, tags, self.deadline, panel, self.team)
+        return Need(
+            self.handler,
+            self.version or ANY_VERSION,
+            tags,
+            self.deadline,
+            panel,
+            self.team,
+            self.task_timeout,
+        )
 
     @property
     def contributors_kept_s(self) -> float:

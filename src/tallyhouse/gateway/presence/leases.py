@@ -145,6 +145,7 @@ class Leases:
             unsure[:], missed_since[:] = False, math.inf
             return
         unsure[:] = (lost_since > now - KEPT_S) & np.isfinite(lost_since)
+        self._roster.troubled_at[top][self.is_behind[top]] = now
         is_later = unsure & (lost_since > missed_since)
         self._missed_anew.update(self.of_connection[top][is_later].tolist())
         missed_since[:] = np.where(unsure, lost_since, math.inf)

@@ -71,6 +71,7 @@ class Roster:
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
         self.returned_at = np.full(size, -math.inf)  # when such a worker joined,
         self.last_return = -math.inf  # and the latest did
+        self.troubled_at = np.full(size, -math.inf)  # when the cluster may last have held up its frames
         self.extras = np.zeros(size, np.uint8)  # how many of an offer's optional items it asked for
         self.zone = column("zone")
         self.capacity = column("capacity")
@@ -122,6 +123,7 @@ class Roster:
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
         self.detector.delays.open(connections)
         self.returned_at[connections] = np.where(has_returned, now, -math.inf)
+        self.troubled_at[connections] = self.returned_at[connections]
         self.last_return = now if has_returned.any() else self.last_return
         self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
@@ -167,7 +169,7 @@ class Roster:
         return able
 
     def review_benching(self, now: float) -> None:
-        self.benching.end_trials(self.done, self.live, self.unsure, now)
+        self.benching.end_trials(self.done, self.live, self.troubled_at, now)
         if self.benching.needs_review:
             self.benching.review(self.free(slice(self.top)), now)
 

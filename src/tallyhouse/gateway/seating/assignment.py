@@ -104,7 +104,8 @@ class Assignment(Struct, eq=False, gc=False):
     panel: dict[str, Need] | None = None
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
-    due: float = math.inf  # on our clock
+    started: float = -math.inf  # on our clock,
+    due: float = math.inf  # as is this
     expiring_at: float = math.inf  # from when a worker may give a seat up because its time has run out
     may_close_at: float = -math.inf  # going by its job's last rounds
     offered_at: float = -math.inf  # when a worker was last given a seat
@@ -210,7 +211,7 @@ class Assignment(Struct, eq=False, gc=False):
             self.terms = replace(self.terms, key=own[1], input=own[2])
 
     def note_deadline(self, start: float, due: float) -> None:
-        self.due = due
+        self.started, self.due = start, due
         self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
 
     def take_terms(self, terms: Terms) -> None:

@@ -1,9 +1,9 @@
 """Promise 4: a worker is benched only for work like that which it let down.
 
-Strikes are kept apart for each handler and version, and each has a **reach**: the longest deadline of the
-rounds in which it counts. A missed deadline reaches as far as that deadline, and a failure reaches any. A
-worker is benched for the rounds that STRIKES of its strikes reach, until it gives a good result for that
-handler and version. Meanwhile it gets only a probe now and then.
+Strikes are kept apart for each handler, version and task timeout. Each has a **reach**: the longest deadline
+of the rounds in which it counts. A missed deadline reaches as far as that deadline, and a failure reaches
+any. A worker is benched for the rounds that STRIKES of its strikes reach, until it gives a good result for
+that handler and version. Meanwhile it gets only a probe now and then.
 
 Dispatch, the supply and each round's report all read the standings of the last `review`, and so agree.
 """
@@ -27,7 +27,7 @@ REACHES = 8  # that are told apart for one handler and version, since the supply
 JOBS_TIDY_S = 5.0
 STRUCK_S = 10.0  # at most, as a rule, between a round's deadline and its seal
 
-Work = tuple[str, str | None, str]  # a handler, its version, and the team whose jobs ask for it
+Work = tuple[str, str | None, str, float | None]  # a handler, its version, and its jobs' team and timeout
 
 _NOBODY: Column = np.zeros(0, np.intp)
 
@@ -116,7 +116,7 @@ class Benching:
         """Why each worker is benched, of those that are for any work."""
         return {
             (team, number): cause
-            for (_, _, team), card in self._cards.items()
+            for (_, _, team, _), card in self._cards.items()
             for number, cause in card.causes.items()
         }
 
@@ -189,13 +189,13 @@ class Benching:
             )
             heapq.heappush(self._trials, trial)
 
-    def end_trials(self, done: Column, live: Column, unsure: Column, now: float) -> None:
-        """Each column is by connection. A worker that cannot be heard is let off."""
+    def end_trials(self, done: Column, live: Column, troubled_at: Column, now: float) -> None:
+        """Each column is by connection. A worker that cannot be heard, or may have had its task late, is let off."""
         while self._trials and self._trials[0].due <= now:
             _, _, given, need, key, tried, watches, done_before = heapq.heappop(self._trials)
             if card := self._cards.get(_work(need)):
                 is_hung = (card.watched_since[tried] == watches) & (done[tried] == done_before)
-                hung = tried[is_hung & live[tried] & ~unsure[tried]]
+                hung = tried[is_hung & live[tried] & (troubled_at[tried] < given)]
                 card.strike(self._unstruck(key, hung, now), need.deadline, NO_ANSWER, given, now)
 
     def note_failure(self, need: Need, connection: int) -> int:
@@ -264,7 +264,7 @@ class Benching:
 
 
 def _work(need: Need) -> Work:
-    return need.handler, need.version, need.team
+    return need.handler, need.version, need.team, need.timeout
 
 
 def _may_be_same(work: Work, other: Work) -> bool:

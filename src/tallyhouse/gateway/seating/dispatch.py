@@ -346,6 +346,7 @@ class Dispatch:
         """So many get a task of this round, and of any alike. Returns whether they have too little time."""
         terms, keys = _terms(round_), round_.keys
         is_late = now - round_.zero - terms.start > LATE_SHARE * (terms.due - terms.start)
+        is_late |= self._roster.detector.stalled_at > round_.zero + terms.start
         round_.offered_at = now
         round_.offered_late |= is_late
         self._shares.served(_rank(round_))

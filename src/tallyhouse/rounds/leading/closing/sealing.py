@@ -182,8 +182,13 @@ def _with_deadline(seal: SealRecord, deadline: float) -> SealRecord:
     return replace(seal, deadline=deadline, arrivals=arrivals)
 
 
-def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_ended: bool) -> Sealed:
-    """Nobody is blamed for a round that nobody could answer, or in a panel nobody with the same tag."""
+def tell_gateways(
+    open_round: OpenRound, labels: Labels, seal: SealRecord, job_ended: bool, had_fault: bool
+) -> Sealed:
+    """Nobody is blamed for a round that nobody could answer, or in a panel nobody with the same tag.
+
+    Nor is anybody for being late, if the cluster has had a fault since the round's start.
+    """
     round_, sealed = open_round.round, Sealed(open_round.round.key)
     if job_ended or not round_.carries:
         # Gateways may have given out any seat since their last reports, and some have two workers.
@@ -192,7 +197,7 @@ def tell_gateways(open_round: OpenRound, labels: Labels, seal: SealRecord, job_e
     else:
         sealed.running = bitmaps.pack(labels.owed)
     answerable = open_round.panel.answered(labels.fresh) if open_round.panel else open_round.seats.seats
-    if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline":
+    if seal.fresh and seal.status != "complete" and seal.closed_by == "deadline" and not had_fault:
         sealed.overdue = bitmaps.pack(labels.running & answerable)
     failures = {code: seats for code, seats in open_round.seats.failures.items() if code not in BLAMELESS}
     if seal.fresh and failures and not bitmaps.union(failures.values()) & ~answerable:
