@@ -151,3 +151,17 @@ def test_a_silent_seat_stays_so_during_a_takeover_unless_its_worker_had_time_to_
     bench.elect()
     bench.run(0.1)
     assert bench.labels() == {"running": 2, label: 1}
+
+
+@pytest.mark.parametrize("fanout", [4, 100])
+def test_elections_do_not_start_a_round_s_grace_again(fanout):
+    bench = Bench(fanout=fanout, quorum=0.75, grace=3, deadline=60)
+    bench.hire("a" * (fanout - 1), work_s=0), bench.hire("b")
+    bench.submit()
+    for _ in range(2):
+        bench.run(1)
+        bench.elect()
+    bench.run(0.8)
+    assert not bench.seals
+    bench.run(0.3)
+    assert [counts(seal) for seal in bench.seals] == [{"fresh": fanout - 1, "running": 1}]

@@ -380,6 +380,7 @@ class SeatLog(Struct, array_like=True, gc=False):
     excused: bytes = b""
     offers: list[bytes] = []  # item n has the seats that had more than n offers before their latest
     unshared: bytes = b""  # redealt seats whose earlier workers had all let them go
+    grace_ends: float | None = None  # once the round has had its quorum, unless its job's `grace` is brief
 
 
 class Round(Struct, array_like=True, gc=False):

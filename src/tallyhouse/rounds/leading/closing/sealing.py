@@ -29,10 +29,12 @@ def seats_that_may_vote(open_round: OpenRound, labels: Labels) -> int | None:
     return None
 
 
-def note_quorum(open_round: OpenRound, labels: Labels, clock: float) -> None:
-    """Its grace runs from its first quorum, even while it waits for an earlier round."""
-    if open_round.grace_ends == math.inf and labels.fresh.bit_count() >= quorum_of(open_round, labels):
-        open_round.grace_ends = clock + open_round.round.spec.grace
+def note_quorum(open_round: OpenRound, labels: Labels, clock: float) -> bool:
+    """Its grace runs from its first quorum, even behind an earlier round. Returns whether that is now."""
+    if open_round.grace_ends < math.inf or labels.fresh.bit_count() < quorum_of(open_round, labels):
+        return False
+    open_round.grace_ends = clock + open_round.round.spec.grace
+    return True
 
 
 def why_close(
