@@ -33,12 +33,12 @@ class Need(Struct, frozen=True, array_like=True):
     deadline: float = math.inf  # it must not be benched for missing one this long, or longer
     panel: tuple[str, ...] = ()  # it must have one of these tags too. Each seat is for one: see `of`.
     team: str = ""  # it must be of this team, or serve every team
-    timeout: float | None = None  # its job's `task_timeout`, since strikes under another do not count
+    timeout: float | None = None  # its job's `task_timeout`, since failures under another do not count
 
     @property
     def untimed(self) -> "Need":
-        """Needs that differ only in their deadlines are met by the same workers, and share their slots."""
-        return Need(self.handler, self.version, self.tags, math.inf, self.panel, self.team, self.timeout)
+        """Needs that differ only in their time limits are met by the same workers, and share slots."""
+        return Need(self.handler, self.version, self.tags, math.inf, self.panel, self.team)
 
     def at(self, version: str | None) -> "Need":
         return Need(self.handler, version, self.tags, self.deadline, self.panel, self.team, self.timeout)

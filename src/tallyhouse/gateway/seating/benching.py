@@ -1,9 +1,12 @@
 """Promise 4: a worker is benched only for work like that which it let down.
 
-Strikes are kept apart for each handler, version and task timeout. Each has a **reach**: the longest deadline
+Strikes are kept apart for each handler and version, and each has a **reach**: the longest deadline
 of the rounds in which it counts. A missed deadline reaches as far as that deadline, and a failure reaches
 any. A worker is benched for the rounds that STRIKES of its strikes reach, until it gives a good result for
 that handler and version. Meanwhile it gets only a probe now and then.
+
+A failure in a job with a task timeout may be that timeout's doing. It goes on a card of its own, which counts
+only in jobs with the same one.
 
 Dispatch, the supply and each round's report all read the standings of the last `review`, and so agree.
 """
@@ -12,6 +15,7 @@ import heapq
 import itertools
 import math
 from collections.abc import Iterable
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -27,7 +31,7 @@ REACHES = 8  # that are told apart for one handler and version, since the supply
 JOBS_TIDY_S = 5.0
 STRUCK_S = 10.0  # at most, as a rule, between a round's deadline and its seal
 
-Work = tuple[str, str | None, str, float | None]  # a handler, its version, and its jobs' team and timeout
+Work = tuple[str, str | None, str, float | None]  # a handler, its version, its jobs' team, and any timeout
 
 _NOBODY: Column = np.zeros(0, np.intp)
 
@@ -124,11 +128,17 @@ class Benching:
         """Who is benched for the need's rounds, or with None for any. None if nobody is."""
         if need is None:
             columns = [card.sits_out[:top] > 0 for card in self._cards.values() if card.deadlines]
-            return np.logical_or.reduce(columns) if columns else None
-        card = self._cards.get(_work(need))
-        if card and card.deadlines and need.deadline <= card.deadlines[-1]:
-            return card.sits_out[:top] >= need.deadline
-        return None
+        else:
+            cards = [card for card in self._cards_for(need) if card.deadlines]
+            columns = [
+                card.sits_out[:top] >= need.deadline for card in cards if need.deadline <= card.deadlines[-1]
+            ]
+        return reduce(np.logical_or, columns) if columns else None
+
+    def timeouts(self, need: Need) -> list[float]:
+        """Those that some workers are benched for failing under."""
+        works = (work for work, card in self._cards.items() if card.deadlines)
+        return [work[3] for work in works if work[3] and work == _work(need, work[3])]
 
     def deadlines(self, need: Need) -> list[float]:
         """Those that some workers are benched for missing, the shortest first."""
@@ -155,7 +165,7 @@ class Benching:
         works[_work(need)] = max(expires, works.get(_work(need), expires))
 
     def has_card(self, need: Need) -> bool:
-        return _work(need) in self._cards
+        return bool(self._cards_for(need))
 
     def has_missed(self, need: Need, connections: Column) -> bool:
         """Whether any of these workers has missed a deadline since it last answered."""
@@ -164,7 +174,7 @@ class Benching:
 
     def note_probes(self, need: Need, connections: Column, now: float) -> None:
         """Of these workers, which have each been given a task, those that are benched rest again."""
-        if card := self._cards.get(_work(need)):
+        for card in self._cards_for(need):
             probed = connections[card.reaches[connections, 0] >= need.deadline]
             card.rests_until[probed] = now + card.rest_s[probed]
 
@@ -200,11 +210,11 @@ class Benching:
 
     def note_failure(self, need: Need, connection: int) -> int:
         """It becomes a strike at the seal, if others could answer. Returns what `strike_failures` needs."""
-        return int(self._watch(need, [connection]).watched_since.item(connection))
+        return int(self._watch(_work(need, need.timeout), [connection]).watched_since.item(connection))
 
     def strike_failures(self, need: Need, watches: dict[int, int], cause: str, now: float) -> None:
         """By connection, what `note_failure` returned. Those with a good result since are let off."""
-        if card := self._cards.get(_work(need)):
+        if card := self._cards.get(_work(need, need.timeout)):
             culprits = [number for number, watch in watches.items() if card.watched_since[number] == watch]
             if culprits:
                 card.strike(np.array(culprits, int), math.inf, cause, now, now)
@@ -212,13 +222,14 @@ class Benching:
     def strike_overdue(self, need: Need, connections: Column, now: float, key: int = 0) -> None:
         """`key` is the round's, if it may have been a trial too."""
         if len(connections := self._unstruck(key, connections, now) if key else connections):
-            self._watch(need, connections.tolist()).strike(connections, need.deadline, NO_ANSWER, now, now)
+            card = self._watch(_work(need), connections.tolist())
+            card.strike(connections, need.deadline, NO_ANSWER, now, now)
 
     def note_good_results(self, results: Iterable[tuple[int, int]]) -> None:
-        """Each is a connection and a job."""
+        """Each is a connection and a job. One that has dealt no seat here may be for any work."""
         for connection, job in results:
             for theirs, card in self._cards.items():
-                if any(_may_be_same(work, theirs) for work in self._jobs.get(job, ())):
+                if job not in self._jobs or any(_may_be_same(work, theirs) for work in self._jobs[job]):
                     self._clear(card, connection)
 
     def leave(self, connections: Column) -> None:
@@ -246,10 +257,14 @@ class Benching:
         self._struck[key] = since, np.union1d(struck, connections)
         return np.setdiff1d(connections, struck)
 
-    def _watch(self, need: Need, connections: list[int]) -> _Card:
-        if _work(need) not in self._cards:
-            self._cards[_work(need)] = _Card(len(self.watched))
-        card = self._cards[_work(need)]
+    def _cards_for(self, need: Need) -> list[_Card]:
+        works = dict.fromkeys((_work(need), _work(need, need.timeout))) if self._cards else ()
+        return [self._cards[work] for work in works if work in self._cards]
+
+    def _watch(self, work: Work, connections: list[int]) -> _Card:
+        if work not in self._cards:
+            self._cards[work] = _Card(len(self.watched))
+        card = self._cards[work]
         self._watches += 1
         for connection in connections:
             if not card.watched.item(connection):
@@ -263,8 +278,8 @@ class Benching:
             card.clear(connection)
 
 
-def _work(need: Need) -> Work:
-    return need.handler, need.version, need.team, need.timeout
+def _work(need: Need, timeout: float | None = None) -> Work:
+    return need.handler, need.version, need.team, timeout
 
 
 def _may_be_same(work: Work, other: Work) -> bool:

@@ -170,7 +170,9 @@ def count_supply(
     def count(need: Need) -> Supply:
         deadlines = roster.benching.deadlines(need)
         by_deadline = tuple((deadline, count_within(need.within(deadline))) for deadline in deadlines)
-        return replace(count_within(need), by_deadline=by_deadline)
+        timeouts = () if need.timeout else roster.benching.timeouts(need)
+        by_timeout = tuple((timeout, count(replace(need, timeout=timeout))) for timeout in timeouts)
+        return replace(count_within(need), by_deadline=by_deadline, by_timeout=by_timeout)
 
     def count_within(need: Need) -> Supply:
         matches = _matches(roster, need)

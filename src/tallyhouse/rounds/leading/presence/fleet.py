@@ -326,7 +326,7 @@ class Fleet:
             for need in dict.fromkeys(need for session in self._sessions for need in session.supply):
                 if need.version != ANY_VERSION:
                     self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
-        return [need.within(spec.deadline) for need in self._versions.get(spec.need.untimed, [])]
+        return [spec.need.at(need.version) for need in self._versions.get(spec.need.untimed, [])]
 
 
 def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> Supply:

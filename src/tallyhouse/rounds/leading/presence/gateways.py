@@ -248,7 +248,7 @@ class Session:
 
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""
-        supply = self.supply.get(need.untimed, NO_SUPPLY).within(need.deadline)
+        supply = self.supply.get(need.untimed, NO_SUPPLY).within(need)
         if self.opened_at is not None:
             return supply
         unsure = supply.able + supply.unsure
