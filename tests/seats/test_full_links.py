@@ -74,16 +74,17 @@ def test_foreign_traffic_shows_in_the_frames_that_pass_as_its_queue_grows():
     assert outcome(link.bench) == [WHOLE]
 
 
-def once_full(**spec):
+def lately_full(times=2, **spec):
     link = Link(**spec)
-    link.fill(0.8)
-    link.run(4)
+    for _ in range(times):
+        link.fill(0.8)
+        link.run(4)
     return link
 
 
 @pytest.mark.parametrize("elects", [False, True])
 def test_one_that_has_lately_been_full_may_be_so_again_with_no_sign(elects):
-    link = once_full()
+    link = lately_full()
     link.submit()
     link.fill(1.3)
     link.run(0.7)
@@ -94,7 +95,7 @@ def test_one_that_has_lately_been_full_may_be_so_again_with_no_sign(elects):
 
 
 def test_a_round_that_starts_meanwhile_waits_for_its_workers():
-    link = once_full()
+    link = lately_full()
     link.fill(1.3)
     link.run(0.8)
     link.submit()
@@ -104,7 +105,7 @@ def test_a_round_that_starts_meanwhile_waits_for_its_workers():
 
 @pytest.mark.parametrize(("patience", "seconds"), [(0.2, 3), (6, 6)])
 def test_its_dead_are_awaited_for_one_way_back_or_the_patience(patience, seconds):
-    link = once_full(deadline=20, patience=patience)
+    link = lately_full(deadline=20, patience=patience)
     link.kill(link.far)
     link.run(seconds - 0.3)
     assert not link.bench.seals
@@ -112,8 +113,15 @@ def test_its_dead_are_awaited_for_one_way_back_or_the_patience(patience, seconds
     assert outcome(link.bench) == [WITHOUT_THE_DEAD]
 
 
+def test_a_death_wave_is_not_awaited_after_one_hiccup():
+    link = lately_full(times=1)
+    link.kill(link.far)
+    link.run(1.2)
+    assert outcome(link.bench) == [WITHOUT_THE_DEAD]
+
+
 def test_the_dead_of_other_links_are_not_awaited():
-    link = once_full()
+    link = lately_full()
     for worker in link.far + link.near:
         worker.work_s = None if worker in link.near[:9] else 0
     link.kill(link.near[:9])

@@ -9,11 +9,11 @@ import math
 
 import numpy as np
 
-from tallyhouse.timers import BEAT_S
+from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S
 from tallyhouse.wire.columns import Column
 
 HALF_LIFE_S = 1.0
-REMEMBERED_S = 60.0  # for which a link that has held up a beat may do so again
+REMEMBERED_S = 60.0  # within which a link that has twice held up a beat may do so again
 
 
 class Delays:
@@ -23,12 +23,14 @@ class Delays:
         self._at = np.full(connections, math.inf)  # when,
         self._most_s = np.zeros(connections)  # and the bounds on its delay
         self._least_s = np.zeros(connections)
-        self._held_at = np.full(connections, -math.inf)  # when one was last delayed by a whole beat
+        self._held_at = np.full(connections, -math.inf)  # when one was last delayed by a whole beat,
+        self._held_before = np.full(connections, -math.inf)  # and the time before, at least a grace earlier
         self._any_at = self._any_held_at = -math.inf
 
     def open(self, connections: Column) -> None:
         self.stamps[connections], self._least_s[connections] = -1, 0.0
-        self._at[connections], self._held_at[connections] = math.inf, -math.inf
+        self._at[connections] = math.inf
+        self._held_at[connections] = self._held_before[connections] = -math.inf
 
     def hear(self, connections: Column, came_after: float, now: float) -> None:
         """Their frames arrived between these times. A wait to be read is not the link's doing."""
@@ -41,6 +43,8 @@ class Delays:
         self.stamps[timed], self._stamp[timed] = -1, stamps
         self._at[timed] = self._any_at = now
         if len(held := timed[self._least_s[timed] > BEAT_S]):
+            held = held[self._held_at[held] < now - LONGEST_GRACE_S]
+            self._held_before[held] = self._held_at[held]
             self._held_at[held] = self._any_held_at = now
 
     def shared_by(self, workers: int, connected: Column, now: float) -> float:
@@ -52,8 +56,8 @@ class Delays:
         return float(np.partition(delays, -workers)[-workers]) if len(delays) >= workers else 0.0
 
     def lately_held(self, workers: Column, now: float) -> Column | None:
-        """Those of a mask whose links have lately held up a beat. None if there are none."""
+        """Those of a mask whose links keep holding up beats, which one hiccup does not show. None for none."""
         if self._any_held_at <= now - REMEMBERED_S:
             return None
-        held = workers & (self._held_at[: len(workers)] > now - REMEMBERED_S)
+        held = workers & (self._held_before[: len(workers)] > now - REMEMBERED_S)
         return held if held.any() else None

@@ -5,7 +5,7 @@ to seats when a worker falls silent, returns, moves or leaves: only the lease's 
 
     live     its connection is open, and the detector hears it
     silent   its connection is open, and the detector does not
-    missed   it cannot be judged: its relay is behind, or it is unheard on a link that has lately been full
+    missed   it cannot be judged: its relay is behind, or it is unheard on a link that keeps filling up
     closed   its connection has ended, for one of the causes below
 
 A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
