@@ -558,3 +558,5 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1064](bug-1064-timeout-hides-thin-grades.md) | A timeout hid the grades of thin keys |
 | [1000](bug-1000-old-snapshots-stop-a-shard.md) | After an upgrade from 0.1.0, replicas that differed harmlessly stopped their shard |
 | [1080](bug-1080-seats-held-with-no-worker.md) | Rounds that no worker had held their seats for late work |
+| [1020](bug-1020-sound-workers-benched.md) | Sound workers were benched, and later votes were complete without them |
+| [1021](bug-1021-election-restarts-grace.md) | An election started a round's `grace` again |

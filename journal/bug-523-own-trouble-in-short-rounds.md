@@ -32,8 +32,8 @@ A frame that takes over 0.1 s to arrive at any gateway stops a short patience fo
 **Weighed and dropped.** Stopping the whole clock after a lost node would also await the dead of other nodes. Counting stranded workers, without names, would leave a job
 with too few workers `partial` for 3 s after each rebalancing.
 
-**What no rule can mend.** If traffic that no gateway sees fills a link, nine workers that go quiet for 1.2 s send the same bytes as nine that died. A death wave must not be awaited.
-Small values that each arrive whole give no sign in time either. `tests/known/test_523_full_link_beside_others.py` shows it.
+**What no rule can mend.** If a link stops with no warning, nine workers that go quiet for 1.2 s send the same bytes as nine that died. A death wave must not be awaited.
+`tests/known/test_523_full_link_beside_others.py` shows it.
 
 **Test.** `tests/seats/test_stranded.py`. Three tests that pinned the old wait after a lost gateway now pin 3 s.
 
@@ -67,3 +67,18 @@ and its workers' dials would wait in the same queue. That would bring the false 
 | With the fix | 100% | 1,243 | 1.007 | 96.7% |
 
 A result that returns to a seat that another has answered is refused. So `storm-machines.toml` may miss its bounds on late results and p99. It was not run at full size. With no spare workers, such rounds are still `partial`.
+
+## Links that fill
+
+**Cause.** A frame that had queued looked like one from a worker that had paused or skipped its beats, which a short round must not wait for.
+
+**Fix.** In worker protocol 3 each beat has its worker's clock, so a gateway measures queues: `liveness/delays.py`. A queue stops a short patience, as a slow upload does.
+A worker whose link has held up a beat twice in a minute is stranded when it next goes unheard. Tests are in `tests/seats/test_full_links.py`.
+
+**What a tester broke,** before it landed. At first once was enough. An independent model tester dropped packets for 0.55 s, and a death wave 10 s later was awaited.
+
+**What no rule can mend.** The first two times that a link stops at once. Until it moves again, the cluster has had the same bytes at the same times as if those workers had died, and promise 4 has it seal by then.
+A probe would get no answer in either case.
+
+**Cost.** Two bytes a beat, and some work in each of a gateway's steps that hears a direct worker. The dead of a link that keeps stalling are awaited for 3 s.
+The workers of drills and of the simulator speak version 1, so neither tries this.
