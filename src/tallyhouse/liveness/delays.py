@@ -56,7 +56,7 @@ class Delays:
         return float(np.partition(delays, -workers)[-workers]) if len(delays) >= workers else 0.0
 
     def lately_held(self, workers: Column, now: float) -> Column | None:
-        """Those of a mask whose links keep holding up beats, which one hiccup does not show. None for none."""
+        """Those of a mask whose links keep holding up beats. None if there are none."""
         if self._any_held_at <= now - REMEMBERED_S:
             return None
         held = workers & (self._held_before[: len(workers)] > now - REMEMBERED_S)

@@ -200,7 +200,7 @@ class Benching:
             heapq.heappush(self._trials, trial)
 
     def end_trials(self, done: Column, live: Column, troubled_at: Column, now: float) -> None:
-        """Each column is by connection. A worker that cannot be heard, or may have had its task late, is let off."""
+        """Each column is by connection. A worker that has been out of reach is let off."""
         while self._trials and self._trials[0].due <= now:
             _, _, given, need, key, tried, watches, done_before = heapq.heappop(self._trials)
             if card := self._cards.get(_work(need)):
