@@ -103,9 +103,26 @@ class Evidence:
         if self.surely_left_at(worker) < at - SETTLE_S:
             return False
         return any(
-            gap.start <= at < gap.known_at + SETTLE_S and at < self._latest_end(gap, plan, at) + slack_s
+            at < self._latest_end(gap, plan, at) + slack_s
+            or (at < gap.start + STRANDED_S + REPORT_S and self._looks_cut_off(worker, gap.start, at))
             for gap in self.gaps(worker)
+            if gap.start <= at < gap.known_at + SETTLE_S
         )
+
+    def _looks_cut_off(self, worker, start, end):
+        """Its node then heard nobody at all, just as in a cut for which it must get STRANDED_S."""
+        seen, since = self._seen, start - QUIET_S
+        nodes = {v.node for v in seen.visits[worker] if v.start <= start <= v.end and not v.relay}
+        heard = [
+            at
+            for other, visits in seen.visits.items()
+            for visit in visits
+            if visit.node in nodes
+            for at in seen.heard[other]
+            if max(since, visit.start) <= at <= min(end, visit.end)
+        ]
+        gaps = (then - last for last, then in pairwise([since, *sorted(heard), end]))
+        return bool(nodes) and max(gaps) > BLACKOUT_S
 
     def waits(self, worker, plan):
         """When it may have been awaited. The gateway that it left cannot tell when it is back."""
