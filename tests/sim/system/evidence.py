@@ -104,14 +104,16 @@ class Evidence:
             return False
         return any(
             at < self._latest_end(gap, plan, at) + slack_s
-            or (at < gap.start + STRANDED_S + REPORT_S and self._looks_cut_off(worker, gap.start, at))
+            or (at < gap.start + STRANDED_S + REPORT_S and self._looks_cut_off(worker, gap, at))
             for gap in self.gaps(worker)
             if gap.start <= at < gap.known_at + SETTLE_S
         )
 
-    def _looks_cut_off(self, worker, start, end):
+    def _looks_cut_off(self, worker, gap, end):
         """Its node then heard nobody at all, just as in a cut for which it must get STRANDED_S."""
-        seen, since = self._seen, start - QUIET_S
+        seen, start, since = self._seen, gap.start, gap.start - QUIET_S
+        if any(self._is_seen_to_close(cause) and cause.at < since + BLACKOUT_S for cause in gap.causes):
+            return False
         nodes = {v.node for v in seen.visits[worker] if v.start <= start <= v.end and not v.relay}
         heard = [
             at

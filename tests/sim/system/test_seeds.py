@@ -73,6 +73,14 @@ def test_no_promise_breaks_among_hundreds_of_workers(seed):
     simulate(seed, workload="throng")
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("seed", "choices"), [(6003233, {"mix": "hearing"}), (0, {"workload": "overlapping"})]
+)
+def test_no_promise_breaks_where_a_silent_worker_s_seats_once_did(seed, choices):
+    simulate(seed, **choices)
+
+
 def test_a_crowd_has_homes_bystanders_and_ticks(monkeypatch):
     used = set()
 
