@@ -116,6 +116,6 @@ class CatalogService:
 
 def _unpack(data: bytes, kind: type[T]) -> tuple[int, T]:
     version, body = decode(data, type=tuple[int, Raw])
-    if version not in range(1, FORMAT + 1):
+    if version not in (1, 2, 3, 4, 5, 6, 7, FORMAT):
         raise Invalid(f"the catalog is stored in format {version}, and this release reads {FORMAT}")
     return version, decode(body, type=kind)

@@ -229,7 +229,7 @@ def restore(data: bytes | memoryview) -> Machine:
 
 
 def check_format(version: int) -> None:
-    if version not in range(1, FORMAT + 1):
+    if version not in (1, 2, 3, 4, 5, 6, 7, 8, FORMAT):
         raise Invalid(f"the shard's data has format {version}, and this release reads {FORMAT}: upgrade it")
 
 
