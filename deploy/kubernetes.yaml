@@ -62,7 +62,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: tallyhouse}
       initContainers:
         - name: own
-          image: tallyhouse:0.7.0
+          image: tallyhouse:0.8.0
           command: [chown, "10001:10001", /dev/shm, /var/lib/tallyhouse]
           securityContext:
             runAsUser: 0
@@ -73,7 +73,7 @@ spec:
             - {name: marks, mountPath: /dev/shm}
         # The folder is sent once and is not in a Secret, which would found the cluster again on an empty volume.
         - name: wait
-          image: tallyhouse:0.7.0
+          image: tallyhouse:0.8.0
           command: [sh, -c, "until [ -d /var/lib/tallyhouse/node ]; do sleep 1; done"]
           securityContext: &confined
             runAsNonRoot: true
@@ -83,7 +83,7 @@ spec:
           volumeMounts: *mounts
       containers:
         - name: node
-          image: tallyhouse:0.7.0
+          image: tallyhouse:0.8.0
           securityContext: *confined
           volumeMounts: *mounts
           ports:

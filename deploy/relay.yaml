@@ -23,7 +23,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: own
-          image: tallyhouse:0.7.0
+          image: tallyhouse:0.8.0
           command: [chown, "10001:10001", /run/tallyhouse-relay]
           securityContext:
             runAsUser: 0
@@ -33,7 +33,7 @@ spec:
             - {name: socket, mountPath: /run/tallyhouse-relay}
       containers:
         - name: relay
-          image: tallyhouse:0.7.0
+          image: tallyhouse:0.8.0
           args:
             - relay
             - --profile=/etc/tallyhouse/worker.toml
