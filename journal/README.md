@@ -560,3 +560,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1080](bug-1080-seats-held-with-no-worker.md) | Rounds that no worker had held their seats for late work |
 | [1020](bug-1020-sound-workers-benched.md) | Sound workers were benched, and later votes were complete without them |
 | [1021](bug-1021-election-restarts-grace.md) | An election started a round's `grace` again |
+| [1123](bug-1123-dead-machines-awaited.md) | A dead machine's seats are awaited past the patience |
