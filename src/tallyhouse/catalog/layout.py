@@ -49,15 +49,17 @@ def step(
     steady: Set[int] = frozenset(),
     stalled: Set[int] = frozenset(),
     absent: Set[str] = frozenset(),
+    unfit: Set[str] = frozenset(),
 ) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
-    `up` nodes run and can write. `crowded` ones still have workers. `absent` ones have long not been up.
+    `up` nodes run and can write. `crowded` ones still have workers. `absent` ones have long failed to join.
+    `unfit` ones get only the replicas of a leaving node that no other can take.
     A `sound` group has exactly its listed nodes as members, all voting and with whole history.
     A `steady` one lacks only a minority, which are not up or are leaving, and were not joining it.
     A `stalled` shard is new, and has not got started. `loads` are the shards', as measured.
     """
-    plan = _Plan(view, up, sound, steady, loads)
+    plan = _Plan(view, up, unfit, sound, steady, loads)
     shards = plan.wanted_shards() if view.shards is None else view.shards
     plan.vacate(absent)
     plan.found_again(stalled)
@@ -90,7 +92,13 @@ def _staying(nodes: dict[str, NodeInfo]) -> list[str]:
 
 class _Plan:
     def __init__(
-        self, view: View, up: Set[str], sound: Set[int], steady: Set[int], loads: Mapping[int, float]
+        self,
+        view: View,
+        up: Set[str],
+        unfit: Set[str],
+        sound: Set[int],
+        steady: Set[int],
+        loads: Mapping[int, float],
     ) -> None:
         settled = {*sound, *steady}
         self.groups = [list(nodes) for nodes in view.groups]
@@ -100,7 +108,8 @@ class _Plan:
         self.born = dict(view.born)
         self._nodes, self._up, self._loads, self._version = view.nodes, up, loads, view.version + 1
         self._sound, self._movable = sound, settled
-        self._takers = [node for node in _staying(view.nodes) if node in up]
+        self._running = [node for node in _staying(view.nodes) if node in up]
+        self._takers = [node for node in self._running if node not in unfit]
         self._held = Counter(node for nodes in self.groups[1:] for node in nodes)
 
     def wanted_shards(self) -> int:
@@ -142,6 +151,8 @@ class _Plan:
             given_up = absent & set(self.joining.get(group, ()))
             for node in [node for node in nodes if self._nodes[node].leaving or node in given_up]:
                 spare = [other for other in self._takers if other not in nodes]
+                if self._nodes[node].leaving:
+                    spare = spare or [other for other in self._running if other not in nodes]
                 may_be_stuck = node not in self._up or node in self.joining.get(group, ())
                 if group == companion:
                     spare = [other for other in spare if other in self.groups[CATALOG]] or spare

@@ -76,7 +76,8 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
     ]
     if _lacks_gateways(name, replicas, live):
         waiting.append("its gateways are not heard")
-    reached = bool(heard) if held else name in live.nodes
+    is_new = all(name in view.joining.get(group, ()) or group in view.founding for group in held)
+    reached = bool(heard) or (is_new and name in live.nodes)
     return NodeStatus(
         name=name,
         address="",

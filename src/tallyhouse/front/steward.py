@@ -6,6 +6,7 @@ It runs in a front, because a front reaches every replica.
 import asyncio
 import contextlib
 import logging
+from math import inf
 from time import monotonic
 from typing import NamedTuple
 
@@ -24,6 +25,7 @@ from tallyhouse.front.relisting import Relister
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import WAIT_S, survey
 from tallyhouse.model.view import CATALOG, View
+from tallyhouse.replica.history.disks import RESERVE_BYTES
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import PassLead
 
@@ -33,7 +35,10 @@ HAND_OVER_S = 0.4  # for one to end before the next begins
 DRIFT = 0.25  # of a shard's load, before the catalog is told again
 FOUNDING_S = 10.0  # for a new shard to find a leader, before it is laid out afresh,
 LONGEST_FOUNDING_S = 80.0  # doubling each time up to this
-JOINING_S = 15.0  # for which a node may be down, before another takes the replicas that it was to get
+JOINING_S = (
+    15.0  # for which a node may fail to run the replicas that it was to get, before another takes them
+)
+UNFIT_S = 600.0  # for which it is then passed over, unless it restarts
 
 log = logging.getLogger(__name__)
 
@@ -68,6 +73,7 @@ class _Steward:
         self._relister, self._introducer = Relister(router), introducer
         self._foundings: dict[int, _Founding] = {}
         self._down_since: dict[str, float] = {}
+        self._failed_at: dict[str, float] = {}  # to join, while they ran
 
     async def look(self, view: View) -> None:
         with contextlib.suppress(TallyhouseError):
@@ -99,17 +105,32 @@ class _Steward:
         if live.count is None:
             return view
         jammed = {node for (_, node), status in replicas.items() if status.member.is_jammed}
-        up = (live.nodes.keys() | {node for _, node in replicas}) - jammed
+        running = live.nodes.keys() | {node for _, node in replicas}
+        up = running - jammed
         crowded = {node for node, workers in live.nodes.items() if workers}
         leaving = {name for name, info in view.nodes.items() if info.leaving}
         sound, steady = _sound(view, replicas), _steady(view, replicas, up - leaving)
-        stalled, absent = self._stalled(view, replicas), self._absent(view, up)
-        return layout.step(view, up, crowded, sound, self._balancer.loads, steady, stalled, absent)
+        unlinked = {node for _, node in _newcomers(view) - self._router.mesh.links.keys()}
+        stalled, absent = self._stalled(view, replicas), self._absent(view, up - unlinked)
+        unfit = self._lately_absent(view, absent, running) | _short_of_disk(replicas)
+        return layout.step(view, up, crowded, sound, self._balancer.loads, steady, stalled, absent, unfit)
 
     def _absent(self, view: View, up: set[str]) -> set[str]:
-        now, down = monotonic(), {node for nodes in view.joining.values() for node in nodes} - up
+        now, down = monotonic(), {node for _, node in _newcomers(view)} - up
         self._down_since = {node: self._down_since.get(node, now) for node in down}
         return {node for node, since in self._down_since.items() if now - since > JOINING_S}
+
+    def _lately_absent(self, view: View, absent: set[str], running: set[str]) -> set[str]:
+        """Once its new replicas are taken away, nothing shows that a node could not run them."""
+        for node in absent & running - self._failed_at.keys():
+            log.warning("node %s cannot run the replicas that it was given; see its log and its disk", node)
+        now, joining = monotonic(), {node for _, node in _newcomers(view)}
+        earlier = {node: at for node, at in self._failed_at.items() if node not in joining}
+        failures = earlier | dict.fromkeys(absent, now)
+        self._failed_at = {
+            node: at for node, at in failures.items() if node in running and now < at + UNFIT_S
+        }
+        return set(self._failed_at)
 
     def _stalled(self, view: View, replicas: Survey) -> set[int]:
         now, leaders, before = monotonic(), leaders_of(view, replicas), self._foundings
@@ -142,6 +163,17 @@ class _Steward:
             hourly = {shard: round(3600 * load) for shard, load in loads.items()}
             await self._router.leader(CATALOG, Measured(loads=hourly))
             self._told = loads
+
+
+def _newcomers(view: View) -> set[tuple[int, str]]:
+    """The replicas that are joining or founding their groups."""
+    groups = view.joining | {group: view.groups[group] for group in view.founding}
+    return {(group, node) for group, nodes in groups.items() for node in nodes}
+
+
+def _short_of_disk(replicas: Survey) -> set[str]:
+    frees = ((node, status.counters.get("disk_free_bytes", inf)) for (_, node), status in replicas.items())
+    return {node for node, free_bytes in frees if free_bytes < RESERVE_BYTES}
 
 
 def _have_drifted(told: dict[int, float], loads: dict[int, float]) -> bool:

@@ -45,7 +45,7 @@ AUDIT_EVENTS = 1000  # that are read by default
 UNSEEN = -1
 UNKNOWN_ROLE = "unknown"  # of a token that was revoked after a forced recovery, and never listed
 
-AuditLimit = Annotated[int, Meta(ge=1, le=10_000)]
+AuditLimit = Annotated[int, Meta(ge=1)]
 Role = Literal["worker", "reader", "submitter", "admin"]
 Forwarded = (
     Submit
