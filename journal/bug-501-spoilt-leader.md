@@ -13,7 +13,7 @@ A spoilt leader still gave one entry's replies, and an overloaded one went on un
 - The followers apply each committed entry first, and give their digests. The leader applies it and compares in one step, so nothing leaves it in between. It waits however loaded it is.
 - A follower holds a reader's reply until its state has been compared.
 - With no quorum for its digest, the leader stops serving. Each replica replays its own snapshot and log, which have checksums. One that they contradict is mended from a peer, however many agree with it.
-- No count overrules a leader that its disk bears out. The shard stops, names the nodes that differ, and deletes nothing.
+- If the disks differ too, a majority of them decides. With none, the shard stops, names the nodes that differ, and deletes nothing.
 
 **Weighed and dropped.**
 
@@ -21,10 +21,10 @@ A spoilt leader still gave one entry's replies, and an overloaded one went on un
 | --- | --- |
 | Followers check an entry before they acknowledge it | It is in the leader's log all the same, and a later election can commit it. |
 | Replay also when a quorum has the leader's digest | The first bug 501 was a replay that went wrong. One restarted follower would then overturn two sound replicas. For that reason too, a replay that fails convicts nobody. |
-| Let a majority of disks decide | Two followers that had saved their spoilt states would lose inputs again. |
+| Never overrule a leader that its disk bears out | It was built. One odd disk then stopped its shard until an operator came, and [an upgrade](bug-1000-old-snapshots-stop-a-shard.md) gave such a disk. Promise 7 has a minority of bad disks cost only time. |
 | Wait for a follower that replays its log | Promise 7 has it in the majority at once. |
 
-**What is left.** A leader and a follower that are spoilt alike confirm each other, as do two followers once one is elected. Only replaying every entry twice would show that.
+**What is left.** A leader and a follower that are spoilt alike confirm each other, as do two followers once one is elected, or both have saved a snapshot. Only replaying every entry twice would show that.
 The leader goes on unconfirmed while its quorum needs a replica that is replaying or astray. Peers and backups copy history without the wait, since they must work with no leader.
 A digest cannot show what has had no effect on the state yet, nor a wrong entry that every replica applies alike, such as a seal combined from a spoilt value.
 
@@ -32,4 +32,4 @@ A digest cannot show what has had no effect on the state yet, nor a wrong entry 
 
 **Cost.** A field in link protocol 9. Each reply waits for a round trip and a follower's apply, which used to come after it, and a follower's waits for up to a beat.
 In two pairs of runs of `tools/time_panels.py` on four busy cores, that was within the noise: a lone round took 15 ms against 17, and 5,900 and 6,100 sealed a second against 4,300 and 6,100.
-A dispute takes a replay, a second copy of the state in memory, and an election. A spoilt leader that has saved a snapshot since now stops its shard until an operator stops that node, where 0.7.0 overruled it.
+A dispute takes a replay, a second copy of the state in memory, and an election.

@@ -99,14 +99,23 @@ def test_two_whose_disks_differ_too_wait_for_the_third():
         assert machine_of(leader) is kept and machine_of(odd) is not spoilt
 
 
-@pytest.mark.parametrize("on_leader", [False, True])
-def test_a_count_never_overrules_a_leader_that_its_disk_bears_out(on_leader):
+def test_a_majority_of_disks_overrules_a_leader_that_has_saved_its_spoilt_state():
+    with graded_story() as story:
+        queue_two(story)
+        swap_inputs(machine_of(story.leader))
+        save_snapshot(story, story.leader)
+        resume(story)
+        assert_both_seal_in_order(story)
+        assert_mended(story)
+
+
+def test_with_no_two_disks_alike_the_shard_waits_for_an_operator_to_choose():
     with graded_story() as story:
         leader, others = story.leader, followers(story)
         queue_two(story)
         machines = list(map(machine_of, story.nodes))
-        for node in [leader] if on_leader else others:
-            swap_inputs(machine_of(node))
+        for node in others:
+            machine_of(node).jobs[1].queue[0].input_hash = node.name.encode() * 16
             save_snapshot(story, node)
         resume(story)
         story.world.clock.run(5)
@@ -114,14 +123,23 @@ def test_a_count_never_overrules_a_leader_that_its_disk_bears_out(on_leader):
         story.world.clock.run(30)
         assert f"disagrees with {others[0].name} and {others[1].name}" in alarm_of(story, leader)
         assert not story.leader and list(map(machine_of, story.nodes)) == machines
-        for node in [leader] if on_leader else others:
+        for node in others:
             node.kill(REPLICA)
-        if not on_leader:
-            story.world.clock.run(3)
-            story.recover()
+        story.world.clock.run(3)
+        story.recover()
         assert_both_seal_in_order(story)
         story.settle()
         assert_mended(story)
+
+
+def test_followers_answer_under_a_leader_that_an_upgrade_chose():
+    with graded_story() as story:
+        for is_held_back in True, False:
+            story.leader.hosts[1].hold_back(is_held_back)
+        story.seal("cat")
+        story.world.clock.run(1)
+        read = ReadSeals(job=1, after=2, limit=1)
+        assert story.ask(followers(story)[0], read) == story.ask(story.leader, read)
 
 
 @pytest.mark.parametrize("strain_s", [0.0, 0.4])

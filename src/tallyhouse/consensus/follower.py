@@ -135,7 +135,7 @@ class Follower:
         machine = self._machine
         is_of_this_log = machine.applied <= self._verified
         digest = machine.digest() if is_of_this_log else None
-        state = machine.astray_at, machine.applied, digest
+        state = machine.astray_at, machine.applied, digest, self._audit.bears_out(digest)
         return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, *troubles, *state)
 
     def _extend(self, message: Append) -> None:

@@ -54,6 +54,7 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     astray_at: int = 0  # an entry that its state cannot take, so that it needs a snapshot from there on
     applied: int = 0
     digest: int | None = None  # of its state there
+    is_audited: bool = False  # its own disk gives that state
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):

@@ -24,6 +24,7 @@ class Peer:
     astray_at: int = 0
     applied: int = 0
     digest: int | None = None
+    is_audited: bool = False
     cramped: int = 0
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
@@ -82,7 +83,7 @@ class Replication:
             peer.stalled_at = now
         peer.fit, peer.diverged, peer.heard_at, peer.has_reset = reply.fit, reply.diverged, now, False
         peer.cramped, peer.is_jammed, peer.astray_at = reply.cramped, reply.is_jammed, reply.astray_at
-        peer.applied, peer.digest = reply.applied, reply.digest
+        peer.applied, peer.digest, peer.is_audited = reply.applied, reply.digest, reply.is_audited
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
         peer.window_start = max(peer.window_start, peer.match)

@@ -7,12 +7,14 @@ in one step.
 - If a quorum has the leader's digest, it goes on, and any replica with another is astray.
 - If not, and a follower differs, the state is **disputed**. The leader stops serving in that same step.
 - A count cannot settle a dispute, since two replicas can be spoilt alike. Each one checks its state against
-  its own disk, and those that fail are astray. The dispute lasts while any other differs.
+  its own disk, and those that fail are astray.
+- If the disks differ too, a quorum of those overrules the leader. With none, the dispute lasts.
 
 A follower that is astray, or is replaying its log, is part of the majority all the same. Only when a quorum
 needs such a one, and nobody is known to differ, does the leader go on unconfirmed.
 """
 
+from collections import Counter
 from functools import partial
 
 from tallyhouse.consensus.disk import Read, Rebuild, Result
@@ -42,6 +44,9 @@ class Audit:
             self.is_running = True
         elif not self.is_running:
             self._judge()
+
+    def bears_out(self, digest: int | None) -> bool:
+        return digest is not None and digest == self._digest
 
     def next_job(self) -> Read | Rebuild | None:
         machine, log = self._machine, self._log
@@ -93,7 +98,10 @@ class Witnesses:
         self.is_awaited = self.is_disputed = self._audit.is_running
         replication.wants_digest = replication.wants_audit = False
         replication.agreed, self.alarm = None, ""
-        if machine.backlog or (own := machine.digest()) is None:
+        if machine.backlog:
+            return
+        if (own := machine.digest()) is None:  # after an upgrade, the leader's state is the one that counts
+            replication.agreed = machine.service.digest() if machine.may_serve else None
             return
         heard = _heard(index, voters)
         others = [peer for peer in heard if peer.digest != own]
@@ -107,6 +115,9 @@ class Witnesses:
         if others and not self._coming(index, voters, now):
             replication.wants_audit = True
             self._audit.ask()
+            disks = Counter(peer.digest for peer in others if peer.is_audited)
+            if max(disks.values(), default=0) >= quorum and not machine.astray_at:
+                machine.overrule("what a majority's disks give")
             nodes = " and ".join(node for node, peer in replication.peers.items() if peer in others)
             self.alarm = (
                 f"its replicas' states differ: it disagrees with {nodes}, and waits for a majority. {ADVICE}"
