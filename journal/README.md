@@ -561,3 +561,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1020](bug-1020-sound-workers-benched.md) | Sound workers were benched, and later votes were complete without them |
 | [1021](bug-1021-election-restarts-grace.md) | An election started a round's `grace` again |
 | [1123](bug-1123-dead-machines-awaited.md) | A dead machine's seats are awaited past the patience |
+| [1001](bug-1001-spare-that-cannot-join.md) | `node remove` waited for ever on a spare that could run no replica |
+| [1002](bug-1002-audit-past-its-limit.md) | One team's events hid all others from an admin |
+| [1003](bug-1003-refused-beside-idle-shards.md) | A periodic job was refused while other shards had room |
+| [1004](bug-1004-recover-waits-for-a-new-node.md) | `recover` refused because of a sound new node |

@@ -12,7 +12,8 @@ Pinning shard 1 outright would have left a new node with none of the existing jo
 
 **Cost.** A cluster that lacks such a shard copies that shard's history once for each replica that moves. No format changes. A split that falls while those replicas move still blocks creates.
 
-**Not tried.** A name whose job was deleted across the split is not free until it heals, since the catalog cannot hear of that. Only the client could carry the news, with bug 178's risks.
+**A name whose job was deleted across the split** was not free until that healed, since the catalog could not hear of it. The client now carries a signed question to the shard's side, and its answer back: `front/notes.py`.
+A deleted job stays deleted, so a late note has none of bug 178's risks. It costs a field in link protocol 9. `test_companion.py` and `tests/front/test_splits.py` show it. One HTTP request reaches one node, so it still waits.
 
 **What no fix can do.**
 - A stream is silent while its node is frozen, or cut off from its reader: see [bug 188](bug-188-frozen-stream.md) and `tests/known/test_188_frozen_stream.py`.
@@ -20,4 +21,4 @@ Pinning shard 1 outright would have left a new node with none of the existing jo
 - The live count, and seats with no worker, stay unknown while dead nodes are a majority of some other group. The survivors hear just what they would if those nodes were alive across a split.
   There they would lead their shard, and must keep their workers to seal its rounds. So any number would be wrong in one of the two cases, and only an operator knows which.
 
-`tests/known/test_178_splits.py` shows the name and the count.
+`tests/known/test_178_splits.py` shows the count.

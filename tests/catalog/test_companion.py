@@ -79,3 +79,20 @@ def test_a_job_is_created_in_a_split_of_a_cluster_whose_shards_had_all_moved(tmp
         with th.connect(cluster.profile()) as client:
             job = client.job("j", handler="h", aggregate=th.Sum(), fanout=1, deadline=0.1)
             assert job.submit(0).result(30).status == "short"
+
+
+@pytest.mark.slow
+def test_a_name_is_used_again_after_a_delete_across_the_split(tmp_path):
+    cluster, spec = (
+        laid_out(tmp_path, "abc", "bcd"),
+        {"handler": "h", "aggregate": th.Sum(), "fanout": 1, "deadline": 1},
+    )
+    with contextlib.closing(Network(cluster)) as network, cluster:
+        wait_for_status(cluster, serving("abcd"))
+        with th.connect(cluster.profile()) as client:
+            jobs = [client.job(name, **spec) for name in "jkl"]
+            far = next(job.info() for job in jobs if job.info().shard == 2)
+            split(network)
+            client.job(far.name).delete()
+        with th.connect(cluster.profile()) as client:
+            assert client.job(far.name, **spec).info().id > far.id

@@ -11,6 +11,7 @@ from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import Membership
 from tallyhouse.consensus.messages import Append, Appended, Entry, Position, TakeOver
 from tallyhouse.consensus.placement import SHORT_OF_CPU, Placement
+from tallyhouse.consensus.witnesses import Audit
 from tests.sim.group import SMALL, Group
 
 
@@ -217,7 +218,9 @@ def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
     log = Log(Position(1, 1, seats))
     log.append(Entry(1))
     machine = Machine(Mock(**{"propose.return_value": None}), log, SMALL, Random(0))
-    leader = Leader(3, seats, Placement("a", 0, list("abc")), log, machine, Output(), SMALL, now=0)
+    leader = Leader(
+        3, seats, Placement("a", 0, list("abc")), log, machine, Audit(machine, log), Output(), SMALL, now=0
+    )
     log.synced, machine.applied = 3, 1
     for match, commit in [(2, 1), (3, 3)]:
         leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)

@@ -8,6 +8,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.catalog.commands import Listing
 from tallyhouse.config.profile import load_profile
+from tallyhouse.front import notes
 from tallyhouse.front.status import survey
 from tallyhouse.model.view import CATALOG
 from tallyhouse.wire import api
@@ -70,5 +71,25 @@ def test_a_list_of_jobs_is_put_together_from_both_sides(cluster):
         assert {job.shard for job in jobs} == {1, 2}
         async with front_without(cluster, 1) as one, front_without(cluster, CATALOG, 2) as other:
             assert [job.id for job in await api.read_all_jobs(ask_either)] == [job.id for job in jobs]
+
+    asyncio.run(run())
+
+
+def test_only_a_note_that_its_own_shards_front_signed_frees_a_name(cluster):
+    async def run():
+        link, token = await attach(cluster), load_profile(cluster.profile()).token
+        kept, gone = await open_job(link, "kept"), await open_job(link, "gone")
+
+        def opening(name, note):
+            return api.OpenJob(name=name, spec=SPEC, note=note)
+
+        async with front_without(cluster, 1, 2) as near, front_without(cluster, CATALOG) as far:
+            questions = {name: await ask(near, token, opening(name, b"")) for name in ("kept", "gone")}
+            assert (await ask(far, token, opening("kept", questions["kept"]))).id == kept.id
+            await ask(far, token, api.DeleteJob(name="gone", job=gone.id, shard=gone.shard))
+            anothers = await ask(far, token, opening("gone", questions["gone"]))
+            for note in anothers, notes.write(b"guess", notes.Note(kept.id, kept.shard, True)), b"x":
+                assert await ask(near, token, opening("kept", note)) == questions["kept"]
+        assert (await open_job(link, "kept")).id == kept.id
 
     asyncio.run(run())

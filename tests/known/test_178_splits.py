@@ -1,32 +1,11 @@
-import contextlib
 import time
 
 import pytest
 
 import tallyhouse as th
-from tests.catalog.test_companion import laid_out, split
+from tests.catalog.test_companion import laid_out
 from tests.cli.test_admin import serving, wait_for_status
 from tests.known.symptom import known, shows
-from tests.promises.network import Network
-
-SPEC = {"handler": "h", "aggregate": th.Sum(), "fanout": 1, "deadline": 1}
-
-
-@pytest.mark.slow
-@known("the catalog cannot hear that a job across the split has been deleted")
-def test_a_name_is_used_again_after_a_delete_across_the_split(tmp_path):
-    cluster = laid_out(tmp_path, "abc", "bcd")
-    with contextlib.closing(Network(cluster)) as network, cluster:
-        wait_for_status(cluster, serving("abcd"))
-        with th.connect(cluster.profile()) as client:
-            jobs = [client.job(name, **SPEC) for name in "jkl"]
-            far = next(job for job in jobs if job.info().shard == 2)
-            split(network)
-            far.delete()
-        again = None
-        with th.connect(cluster.profile(), timeout=6) as client, contextlib.suppress(TimeoutError):
-            again = client.job(far.name, **SPEC)
-    shows(again is None)
 
 
 @pytest.mark.slow

@@ -1,12 +1,13 @@
 """No flood of events hides what a token did."""
 
 import pytest
-from msgspec.msgpack import encode
+from msgspec.msgpack import decode, encode
 
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.model import audit
 from tallyhouse.model.audit import SEVERAL, Author
-from tallyhouse.wire.api import IssueToken
+from tallyhouse.model.view import GROUPS
+from tallyhouse.wire.api import IssueToken, ReadAudit
 from tests.rounds.test_inputs import Log
 from tests.teams.test_reserves import restored
 
@@ -49,3 +50,8 @@ def test_the_catalogs_log(format, counted):
         service.apply(encode((format, [issue])), 0)
         service.restore(service.snapshot()(), 0)
     assert sum(each.count for each in service.catalog.audit.events) == counted
+
+
+def test_a_reader_may_ask_for_all_that_the_groups_keep():
+    call = ReadAudit(limit=2 * 2048 * GROUPS)
+    assert decode(encode(call), type=ReadAudit) == call

@@ -121,3 +121,12 @@ def test_periodic_seats(cluster):
 
     assert room("greedy", 49_200) >= 14 and room("greedy", 9200) == 0
     assert room("modest", 9200) >= 5
+
+
+@pytest.mark.slow
+def test_a_job_that_its_shard_has_no_room_for_goes_to_another(cluster):
+    spec = {"handler": "h", "aggregate": th.Sum(), "fanout": 49_200}
+    with th.connect(cluster.profile()) as client:
+        idle = client.job("idle", **spec, deadline=0.01).info()
+        shards = [client.job(str(n), **spec, every=1, deadline=1).info().shard for n in range(14)]
+    assert shards[0] != shards[-1] == idle.shard

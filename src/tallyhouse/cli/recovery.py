@@ -126,7 +126,7 @@ class _Survey:
     def __init__(self, profile: Profile, without: Sequence[str]) -> None:
         self.sightings: list[Sighting] = []  # of every look: a replica that answered once is not gone
         self.reached: dict[str, str] = {}  # by node: where it answered
-        self._views: dict[str, View] = {}  # of those nodes
+        self._latest: dict[str, Sighting] = {}  # of those nodes
         self._profile, self._tls, self._without = profile, profile.tls(), set(without)
 
     async def look(self) -> None:
@@ -155,13 +155,13 @@ class _Survey:
     def check_silent_replicas(self, orders: Iterable[Order], out_of_reach: list[int]) -> None:
         """A replica that does not answer, on a node that does, may only be failing to start."""
         gone = [(order.group, node) for order in orders for node in order.gone]
-        for group, node in [*gone, *itertools.product(out_of_reach, sorted(self._views))]:
-            view = None if node in self._without else self._views.get(node)
+        for group, node in [*gone, *itertools.product(out_of_reach, sorted(self._latest))]:
+            own = None if node in self._without else self._latest.get(node)
             if (
-                view
-                and group < len(view.groups)
-                and node in view.holders(group)
-                and group not in view.founding
+                own
+                and group < len(own.view.groups)
+                and node in own.view.holders(group)
+                and group not in (*own.view.founding, *own.unbegun)
             ):
                 raise _refusal(
                     node, f"its replica of group {group} does not answer, and its log should say why"
@@ -177,7 +177,7 @@ class _Survey:
         try:
             async with asyncio.timeout(ANSWER_S), self._link(node, address) as link:
                 self.sightings.append(await link.call(ReadSighting(), Sighting))
-                self.reached[node], self._views[node] = address, self.sightings[-1].view
+                self.reached[node], self._latest[node] = address, self.sightings[-1]
         except TimeoutError:
             pass
         except TallyhouseError as error:

@@ -100,11 +100,15 @@ class Client:
 
         def call() -> OpenJob:
             start_in = 0.0 if start_at is None else seconds_until(start_at)
-            return OpenJob(name=name, spec=spec, input=standing, start_in=start_in, paused=paused, seen=seen)
+            return OpenJob(
+                name=name, spec=spec, input=standing, start_in=start_in, paused=paused, seen=seen, note=note
+            )
 
-        seen, deadline = UNSEEN, self._connected.deadline(self._connected.timeout)
-        while isinstance(info := await self._connected.call(call, JobInfo | int, deadline), int):
-            seen = info
+        seen, note, deadline = UNSEEN, b"", self._connected.deadline(self._connected.timeout)
+        while isinstance(
+            info := await self._connected.call(call, JobInfo | int | bytes, deadline), int | bytes
+        ):
+            seen, note = (info, note) if isinstance(info, int) else (seen, info)
         job = Job(self._connected, info, Named().after(definition))
         if seen != UNSEEN and start_at is not None and seconds_until(start_at):  # it has made the job
             await job._change(start_at=await job._on_clock(start_at), is_first_start=True)

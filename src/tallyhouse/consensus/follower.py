@@ -131,12 +131,22 @@ class Follower:
         match = self._match
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
-        troubles = self.diverged, cramped, is_jammed
         machine = self._machine
         is_of_this_log = machine.applied <= self._verified
         digest = machine.digest() if is_of_this_log else None
         state = machine.astray_at, machine.applied, digest, self._audit.bears_out(digest)
-        return Appended(self._term, identity, match, self._sent_at, fit, rewind_to, *troubles, *state)
+        return Appended(
+            self._term,
+            identity,
+            match,
+            self._sent_at,
+            fit,
+            rewind_to,
+            self.diverged,
+            cramped,
+            is_jammed,
+            *state,
+        )
 
     def _extend(self, message: Append) -> None:
         log, index = self._log, message.prev_index

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+from collections.abc import Collection
 from time import monotonic
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from tallyhouse import limits
 from tallyhouse.catalog.commands import Listing, ListUnsettled, Mark, Weigh
 from tallyhouse.catalog.state import weight_of
 from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.front import notes
 from tallyhouse.front.router import Router
 from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
@@ -31,6 +33,7 @@ from tallyhouse.wire.calls import (
 )
 
 SHARDS_AT_ONCE = 32  # whose pages of jobs share a reply
+SHARDS_TRIED = 4  # before a job that they have no room for is refused
 TRIES = 8  # an open starts over when it meets a job that is being deleted, and to learn what is `seen`
 
 
@@ -38,7 +41,7 @@ class Jobs:
     def __init__(self, router: Router) -> None:
         self._router = router
 
-    async def open(self, call: OpenJob, viewer: Viewer) -> JobInfo | int:
+    async def open(self, call: OpenJob, viewer: Viewer) -> JobInfo | int | bytes:
         """One who sees all teams finds any job as TEAM::NAME, which may also name one with no team."""
         team, is_qualified, name = call.name.partition(QUALIFIER)
         if viewer is not None or call.spec is not None or not (team and is_qualified and name):
@@ -57,30 +60,79 @@ class Jobs:
             "use a submitter's token, with that team or with none"
         )
 
-    async def _open(self, call: OpenJob, team: str) -> JobInfo | int:
+    async def _open(self, call: OpenJob, team: str) -> JobInfo | int | bytes:
         check_name("a job's name", call.name)
         limits.check_size("the input", len(call.input or b""), limits.INPUT_BYTES)
         if not math.isfinite(call.start_in) or call.start_in < 0:
             raise Invalid(f"start_in must be zero or more seconds, not {call.start_in}")
         since, is_own = monotonic(), call.seen is None
-        call = replace(call, name=listed_name(team, call.name), seen=UNSEEN if is_own else call.seen)
+        carried, call = call.note, replace(call, name=listed_name(team, call.name), note=None)
+        call = replace(call, seen=UNSEEN) if is_own else call
+        full: dict[int, Overloaded] = {}  # the shards that have refused it
         for _ in range(TRIES):
-            call = replace(call, unreached=() if call.seen == UNSEEN else await self._unreached())
+            call = replace(call, unreached=() if call.seen == UNSEEN else (*await self._unreached(), *full))
             try:
                 job: Listing | int = await self._router.leader(CATALOG, call, Listing | int, since)
             except Unavailable:
                 if found := await self._find_in_shards(call.name):
                     return _attach(call, found.first_spec, found.info)
+                if answer := await self._answer_note(carried):
+                    return answer
                 raise
             if isinstance(job, int):
+                if full:
+                    raise full.popitem()[1]
                 if not is_own:
                     return job
                 call = replace(call, seen=job)
-            elif info := await self._reach(job, call, since):
-                return _attach(call, job.spec, info)
-            else:
-                await self.drop(job)
+                continue
+            try:
+                if opened := await self._open_listed(job, call, carried, since):
+                    return opened
+            except Overloaded as refusal:
+                is_again, full[job.shard] = job.shard in full, refusal
+                if is_again or job.first is None or call.seen == UNSEEN or not self._has_another_shard(full):
+                    raise
+                call = replace(call, seen=job.id)
         raise Unavailable(f"job {own_name(call.name)!r} keeps being deleted as it is opened")
+
+    async def _open_listed(
+        self, job: Listing, call: OpenJob, carried: bytes | None, since: float
+    ) -> JobInfo | bytes | None:
+        """None if it is deleted, and its name is now free. Bytes ask a front that reaches its shard."""
+        secret, question = self._router.mesh.config.secret, notes.Note(job.id, job.shard)
+        if (note := notes.read(secret, carried)) == question._replace(is_deleted=True):
+            await self._mark(Mark(name=job.name, job=job.id, event="gone"))
+            return None
+        try:
+            info = await self._reach(job, call, since)
+        except Unavailable:
+            if carried is None or job.first is not None or note == question:
+                raise
+            return notes.write(secret, question)
+        if info is None:
+            await self.drop(job)
+        return info and _attach(call, job.spec, info)
+
+    async def _answer_note(self, carried: bytes | None) -> bytes | None:
+        mesh = self._router.mesh
+        if (
+            (note := notes.read(mesh.config.secret, carried))
+            and not note.is_deleted
+            and mesh.leader(note.shard)
+        ):
+            try:
+                await self._router.leader(note.shard, DescribeJob(job=note.job))
+            except NotFound:
+                return notes.write(mesh.config.secret, note._replace(is_deleted=True))
+        return None
+
+    def _has_another_shard(self, full: Collection[int]) -> bool:
+        mesh = self._router.mesh
+        others = (
+            shard for shard in range(1, len(mesh.view.groups)) if shard not in (*full, *mesh.view.founding)
+        )
+        return len(full) < SHARDS_TRIED and any(map(mesh.leader, others))
 
     async def change(self, shard: int, call: ChangeJob) -> JobInfo:
         if call.state == "deleted":

@@ -19,7 +19,9 @@ async def read_sighting(router: Router) -> Sighting:
     mesh = router.mesh
     view, replicas = mesh.view, await survey(router, SIGHT_S)
     seen = [(node, status) for (_, node), status in replicas.items()]
-    return Sighting(view=view, replicas=seen, obstacles=mesh.obstacles)
+    joining = [group for group, nodes in view.joining.items() if mesh.config.name in nodes]
+    unbegun = [group for group in joining if not any(path.exists() for path in mesh.config.files(group))]
+    return Sighting(view=view, replicas=seen, obstacles=mesh.obstacles, unbegun=unbegun)
 
 
 async def pass_orders(router: Router, call: Recover) -> list[int]:

@@ -25,9 +25,9 @@ from tallyhouse.front.relisting import Relister
 from tallyhouse.front.router import Router
 from tallyhouse.front.status import WAIT_S, survey
 from tallyhouse.model.view import CATALOG, View
-from tallyhouse.replica.history.disks import RESERVE_BYTES
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import PassLead
+from tallyhouse.wire.disks import RESERVE_BYTES
 
 STEP_S = 0.4  # while the layout changes
 LOOK_S = 1.0  # otherwise

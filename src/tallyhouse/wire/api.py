@@ -85,6 +85,7 @@ class OpenJob(Call, kw_only=True):
     seen: int | None = None  # with None, the front is the caller
     unreached: tuple[int, ...] = ()  # the front fills in the shards that it could not make the job on
     author: Author | None = None
+    note: bytes | None = None  # unless None, the reply may be bytes, and the caller asks again with those
 
 
 class Forward(Call, kw_only=True):
@@ -332,6 +333,7 @@ class Sighting(Struct, kw_only=True):
     view: View
     replicas: list[tuple[str, ReplicaStatus]]  # those that answered it, each with its node
     obstacles: dict[str, str]  # by node: why one that is not merely down has no link to it
+    unbegun: list[int] = []  # the groups that this node was joining, and has stored nothing of
 
 
 class Order(Struct, kw_only=True):

@@ -4,18 +4,16 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
-from tallyhouse import limits
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.records import job_of
 from tallyhouse.storage.history import size_bytes
-from tallyhouse.wire.disks import DiskRoom
+from tallyhouse.wire.disks import RESERVE_BYTES, DiskRoom
 from tallyhouse.wire.history import Record, Records
 from tallyhouse.wire.transport.link import Link
 
-RESERVE_BYTES = 256 * limits.MIB  # kept for sealing the rounds that are open
-LAST_BYTES = RESERVE_BYTES // 2  # of those. The rest may go to teams that did little to fill the disk,
+LAST_BYTES = RESERVE_BYTES // 2  # the rest of the reserve may go to teams that did little to fill a disk,
 LOW_BYTES = 2 * RESERVE_BYTES  # since it last had this much free
 STEP = 1.02  # by which factor the room changes before it is told again
 
