@@ -12,7 +12,6 @@
 | One team could use up a shard's jobs, periodic seats, open seats and disk for queues. | Each had one bound for all. | The same reserve, in the catalog too. Shards share a disk, so there a team's reserve is an eighth of what is free. | `test_reserves.py` |
 | With 2,048 events, a token pushed out the record of its own delete, and its team mates' events. | The busiest team lost its oldest. | The action that one token has done most gives way, and joins a total that stays. | `test_flooded_audit.py` |
 | Every team saw each shard's counts of jobs, open rounds and seats, and each node's of requests. | They were counted only in all. | They are counted for the viewer. | `test_own_metrics.py` |
-| One team's seals filled the disk, and no team could open a round. | One line for all, at 256 MiB free. | Half of that goes to teams that did little to fill it. | `test_reserves.py`, and `tests/faults/test_full_disks.py` |
 | One team's workers or relays could take all of a gateway's connections. | Each limit was for all. | Its last 16th is for teams that hold few. | `test_shared_gateway.py` |
 
 But for a gateway's, the reserve lies beyond each limit, so that a lone team can still use all that the manual states.
@@ -26,9 +25,9 @@ But for a gateway's, the reserve lies beyond each limit, so that a lone team can
 
 `tests/known/test_514_what_is_left.py` shows the first two.
 
-**What is left.** Rounds that are open must seal, so one team's can still take the disk's whole reserve. The same file shows that.
-Each replica counts a team's bytes in memory, only while a disk is low. After a restart, the team that filled it gets a third of what is left, like any other.
-Counting all of history by team was dropped: it needs a new format, and would shut out a quiet team for its old seals.
+**Tried, and undone.** One team's seals can still fill the disk, which the same file shows. Half of the last 256 MiB was opened to teams that had lately stored little.
+An independent model tester of that change had such a team open a batch of large rounds, which filled every disk and stopped the shard, deletes included.
+A round's size is not known when it opens, and even one can take 64 MiB in each of the log, the snapshot and history. So a safe share must stop a lone team far sooner than today, and count history's bytes by team.
 
 **Cost.** With several teams, a front or a shard may hold a quarter more. The room for inputs in memory holds from shard format 7, and that for jobs, and the audit's totals, from shard format 8 and catalog format 7.
-A reader with no team no longer gets other teams' totals or counts. One team gets 15/16 of a gateway, and among teams only 128 MiB of disk is sure to be left for open rounds. Speed was not measured.
+A reader with no team no longer gets other teams' totals or counts. One team gets 15/16 of a gateway. Speed was not measured.

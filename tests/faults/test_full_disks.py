@@ -13,7 +13,6 @@ from tallyhouse.limits import MIB
 from tests.cli.test_admin import add, run
 from tests.faults.rig import SHARD
 from tests.operations.helpers import is_ready
-from tests.teams.rig import profile_of
 
 ROOM_BYTES = 2048 * MIB  # memory is used only for what is stored
 
@@ -128,28 +127,6 @@ def test_the_followers_disks_bound_a_backlog_and_new_rounds(rig):
         volume.leave(100 * MIB)
     rig.until(lambda: "disk free" in rig.job.info().blocked)
     for volume in followers:
-        volume.free()
-    rig.settle()
-    rig.audit()
-
-
-def test_a_team_whose_seals_fill_the_disks_leaves_room_for_another(rig):
-    volumes = [Volume(rig, name) for name in "abc"]
-    spec = {"handler": "nobody", "aggregate": th.Sum(), "fanout": 1, "deadline": 0.1, "keep_inputs": True}
-    greedy, modest = (
-        rig.stack.enter_context(th.connect(profile_of(rig.cluster, "submitter", team))).job("j", **spec)
-        for team in ("greedy", "modest")
-    )
-    for volume in volumes:
-        volume.leave(300 * MIB)
-    time.sleep(2.5)  # for them to measure it
-    with pytest.raises(th.Overloaded, match="MiB of disk free"):
-        for _ in range(300):
-            greedy.submit(os.urandom(1_000_000)).result()
-            time.sleep(0.1)
-    assert [modest.submit(number).result().round for number in range(3)] == [1, 2, 3]
-    rig.advance()
-    for volume in volumes:
         volume.free()
     rig.settle()
     rig.audit()

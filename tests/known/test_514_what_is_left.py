@@ -4,17 +4,17 @@ from msgspec.structs import replace
 
 from tallyhouse.aggregates.credentials import without_credentials
 from tallyhouse.node.old_view import trust_old_view
-from tallyhouse.replica.history.disks import LAST_BYTES, Disks
+from tallyhouse.replica.history.disks import RESERVE_BYTES, Disks
 from tests.known.symptom import known, shows
 from tests.node.test_saved_view import config, old, save_as_an_earlier_release, write_log  # noqa: F401
 from tests.seats.bench import Bench
 
 
-@known("rounds that are open must seal, though they take the reserve that is kept for other teams")
+@known("the disk that sealed rounds take is not counted by team")
 def test_a_team_with_no_seals_opens_a_round_on_a_disk_that_others_have_filled():
     bench = Bench(team="modest", fanout=1)
-    disks = Disks("a", Mock(is_backed_up=False, free_bytes=LAST_BYTES))
-    disks.advise(bench.surroundings, ["a"], bench.shards[1].machine.jobs)
+    disks = Disks("a", Mock(is_backed_up=False, free_bytes=RESERVE_BYTES - 1))
+    bench.surroundings.blocked = disks.refusal(["a"])
     bench.submit()
     bench.run(2)
     shows(not bench.shards[1].machine.jobs[1].opened)

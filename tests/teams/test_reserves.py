@@ -12,18 +12,14 @@ from tallyhouse import limits
 from tallyhouse.catalog.commands import Adopt
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.errors import Overloaded
-from tallyhouse.replica.history import disks
 from tallyhouse.replica.history.unspooling import RESERVE_BYTES, spool_refusal
 from tallyhouse.rounds.leading.starting import capacity
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.records import seal_key
 from tallyhouse.rounds.replicated.spooling.spool import Terms
 from tallyhouse.wire.api import OpenJob
 from tallyhouse.wire.calls import CreateJob
-from tallyhouse.wire.history import Record
 from tests.catalog.test_service import VIEW
 from tests.rounds.test_inputs import Log
-from tests.seats.bench import Bench
 from tests.teams.rig import profile_of
 from tests.teams.test_shared_shard import MODEST
 
@@ -85,28 +81,6 @@ def test_disk_for_queues():
     assert not refusal(2, 90_000)
     assert refusal(2, 0, free=RESERVE_BYTES - 1)
     assert refusal(2, 20_000)
-
-
-@pytest.mark.parametrize(
-    ("stored", "free", "is_backed_up", "opened"),
-    [
-        (0, disks.RESERVE_BYTES - 1, False, 1),
-        (64, disks.RESERVE_BYTES - 1, False, 0),
-        (0, disks.RESERVE_BYTES // 2, False, 0),
-        (0, disks.RESERVE_BYTES - 1, True, 0),
-    ],
-)
-def test_disk_for_seals(stored, free, is_backed_up, opened):
-    bench = Bench(team="modest", fanout=1)
-    room, jobs = (
-        disks.Disks("a", Mock(is_backed_up=is_backed_up, free_bytes=free)),
-        bench.shards[1].machine.jobs,
-    )
-    room.note_stored([Record(1, seal_key(1, 1), bytes(limits.MIB), 0.0)] * stored, jobs)
-    room.advise(bench.surroundings, ["a"], jobs)
-    bench.submit()
-    bench.run(2)
-    assert jobs[1].opened == opened
 
 
 @pytest.mark.slow

@@ -210,8 +210,6 @@ class ShardApp(App):
         elif monotonic() - shard.clock.heard_at > 3 * CLOCK_S:
             for link in self._peers():  # after each step, so that it arrives between a trial and a vote
                 link.send(self._anchor.estimate(monotonic()))
-        if shard.machine.records:
-            self._disks.note_stored(shard.machine.records, shard.machine.jobs)
         shard.store()
         shard.seals = []
         self._confirmer.flush()
@@ -467,7 +465,8 @@ class ShardApp(App):
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
         self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._disks.tell(self._peers())
-        self._disks.advise(self._surroundings, self.replica.host.status().members, self.service.machine.jobs)
+        self._surroundings.blocked = self._disks.refusal(self.replica.host.status().members)
+        self._surroundings.is_disk_behind = self.archive.is_behind
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())

@@ -92,7 +92,7 @@ class History:
             self.head = max([self.head, *(stop - 1 for _, stop in numbers)])
             self._logged = _span_of(records[-1])[1] - 1 if records else self._logged
             queued = self._shed_past_limit(list(one_by_one(records))) if may_shed else records
-            self.pending_bytes += size_bytes(queued)
+            self.pending_bytes += _size_bytes(queued)
             self._pending += queued
             self._queued = spans.union(self._queued, _spans_of(queued) if may_shed else numbers)
 
@@ -103,7 +103,7 @@ class History:
             if held >= MAX_PENDING_BYTES:
                 self._shed = spans.union(self._shed, _spans_of(records[at:]))
                 return records[:at]
-            held += size_bytes([record])
+            held += _size_bytes([record])
         return records
 
     def skip_to(self, seq: int) -> None:
@@ -298,7 +298,7 @@ class History:
 
     def _forget_above(self, last: int) -> None:
         self._pending = [record for record in one_by_one(self._pending) if record.seq <= last]
-        self.pending_bytes, self._queued = size_bytes(self._pending), _spans_of(self._pending)
+        self.pending_bytes, self._queued = _size_bytes(self._pending), _spans_of(self._pending)
         self._shed = spans.common(self._shed, ((0, last + 1),))
         self.head, self._logged = last, min(self._logged, last)
         self._stored = self.doubted = ()
@@ -479,7 +479,7 @@ def _spans_of(records: Sequence[Record | Records]) -> Spans:
     return spans.union(zip(starts, stops, strict=True))
 
 
-def size_bytes(records: Sequence[Record | Records]) -> int:
+def _size_bytes(records: Sequence[Record | Records]) -> int:
     size = 0
     for each in records:
         if isinstance(each, Records):

@@ -20,8 +20,7 @@ class Surroundings:
     node: str = ""  # that this replica runs on
     silent_s: Callable[[str], float] = lambda node: 0.0  # how long nothing has come from a node
     is_starved: Callable[[], bool] = lambda: False  # this process: see stalls.py
-    blocked: str = ""  # why no round may open,
-    is_spared: Callable[[str], bool] = lambda team: False  # but for such a team's
+    blocked: str = ""  # why no round may open
     network_lag_s: float = 0.0  # see replica/crowding.py
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
@@ -37,9 +36,6 @@ class Surroundings:
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
     marks: NameMarks = field(default_factory=NameMarks)
     on_error: Callable[[int, Exception], None] = _fail  # in a look at the round with this key
-
-    def refusal(self, team: str) -> str:
-        return "" if self.is_spared(team) else self.blocked
 
     def wall_time_at(self, clock: float) -> float:
         """The process may have stalled since the shard's clock read that."""
