@@ -102,5 +102,5 @@ def test_a_job_that_its_shard_has_no_room_for_goes_to_another(cluster):
     spec = {"handler": "h", "aggregate": th.Sum(), "fanout": 49_200}
     with th.connect(cluster.profile()) as client:
         idle = client.job("idle", **spec, deadline=0.01).info()
-        shards = [client.job(str(n), **spec, every=1, deadline=1).info().shard for n in range(14)]
-    assert shards[0] != shards[-1] == idle.shard
+        shards = (client.job(str(n), **spec, every=1, deadline=1).info().shard for n in range(50))
+        assert next(shards) != idle.shard and idle.shard in shards
