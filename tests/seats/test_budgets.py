@@ -4,10 +4,10 @@ from random import Random
 
 import pytest
 
-from tallyhouse import Lead, Vote
+from tallyhouse import Lead, Vote, values
 from tallyhouse.worker.task import TaskNote
 from tests.seats.bench import FAIL, TICK_S, Bench
-from tests.seats.test_notes import change
+from tests.seats.test_notes import change, spend
 
 WAVES = {"fanout": 6, "wave": 2, "until": Lead(6), "aggregate": Vote(), "deadline": 60}
 SLOTS = 12
@@ -138,3 +138,35 @@ def test_periodic_rounds_that_wait_for_slots_pass_it_by_no_more():
     bench.job(2, input=0, every=0.2, deadline=30, budget={"usd": 10})
     bench.run(10)
     assert 10 <= sum(bench.paid) <= 10 + 3
+
+
+@pytest.mark.parametrize("pays_at", ["start", "end"])
+@pytest.mark.parametrize("story", ["an election", "a new budget", "its end"])
+def test_a_budget_spoils_no_periodic_round_that_has_slots(story, pays_at):
+    budget = {"an election": {"usd": 300}, "a new budget": None, "its end": {"usd": 100}}[story]
+    bench = PaidBench(pays_at, fanout=12, every=1, deadline=3.5, budget=budget)
+    for work_s in 2.5, 2.7, 2.9, 3.1:
+        bench.hire("abc", work_s=work_s, slots=4, notes=True)
+    change(bench, 1, input=values.encode(0))
+    bench.run(4)
+    if story == "an election":
+        bench.elect()
+    elif story == "a new budget":
+        change(bench, 2, spec={"budget": {"usd": 300}})
+    bench.run(10)
+    assert len(bench.seals) >= 9 and {seal.fresh for seal in bench.seals} == {12}
+
+
+def test_a_round_whose_seats_were_lost_with_the_leader_finishes_at_the_budget():
+    bench = PaidBench(fanout=1, deadline=60, budget={"usd": 2})
+    [worker] = bench.hire("a", work_s=0.3, slots=4, notes=True)
+    bench.submit(key="first")
+    bench.run(0.5)
+    bench.nodes["a"].freeze()
+    bench.submit(key="second")
+    bench.nodes["a"].kill()
+    worker.connect("b")
+    spend(bench, worker, usd=1)
+    bench.elect()
+    bench.run(5)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 2

@@ -33,7 +33,7 @@ ROUND_S = 50e-6  # for which a count will do, for each of those and each job
 
 
 class _Mark(NamedTuple):
-    dealt: int
+    ended: int  # tasks
     spent: Amounts
 
 
@@ -55,8 +55,8 @@ class _Purse:
         most = math.inf
         for name, amount in budget.items():
             spent, marks = self.spent.get(name, 0), (_Mark(0, {}), *self.marks[:1])
-            prices = ((spent - then.get(name, 0)) / max(1, self.dealt - n - unpaid) for n, then in marks)
-            if price := max(prices):
+            since = [(spent - then.get(name, 0), self.dealt - ended) for ended, then in marks]
+            if price := max(paid / max(1, tasks / 2, tasks - unpaid) for paid, tasks in since):
                 most = min(most, (amount - spent) / price)
         return most
 
@@ -91,6 +91,16 @@ class Budgets:
             room = min(at_price, room + TRUSTED_TIMES * ended)
         is_idle = not purse.owed and purse.affords(job.spec.budget) > 0
         return max(is_idle, (room - purse.owed) // min(job.spec.fanout, supply.able))
+
+    def can_run(self, job: Job) -> bool:
+        """Whether one that has opened already may begin. Its deadline runs, so no slack is kept."""
+        if not job.spec.budget or not (supply := self._fleet.total(job.spec.need)).able:
+            return True
+        purse = self._purse(job)
+        if not (purse.spent or _graded(job)):
+            return purse.owed < supply.slots
+        room = supply.slots + purse.affords(job.spec.budget, purse.out)
+        return purse.owed + min(job.spec.fanout, supply.able) <= room
 
     def promise(self, job: Job, rounds: list[Round], tasks: int) -> None:
         """These rounds may have so many more between them."""
@@ -136,10 +146,10 @@ class Budgets:
             purse.out, purse.owed = purse.out + step * out, purse.owed + step * (out + to_come)
         if purse.affords(job.spec.budget or {}) > 0:
             purse.has_fitted = purse.owed <= supply.slots
-        if not purse.marks or purse.dealt > purse.marks[-1].dealt + RECENT_TIMES * max(
+        if not purse.marks or purse.dealt > purse.marks[-1].ended + RECENT_TIMES * max(
             supply.slots, purse.out
         ):
-            purse.marks = [*purse.marks[-1:], _Mark(purse.dealt, purse.spent)]
+            purse.marks = [*purse.marks[-1:], _Mark(purse.dealt - purse.out, purse.spent)]
 
     def _tasks_of(self, key: int, able: int) -> tuple[int, int]:
         """Those that are out, and the first attempts that are to come."""

@@ -41,7 +41,7 @@ class LateSeats:
         """For a new one. A periodic or restored round opens whatever its job is owed."""
         job = self._jobs[job_of(round_.key)]
         has_waited = round_.spec.every is None and round_.number > job.had_opened
-        return has_waited or self._budgets.rounds_left(job) > 0
+        return has_waited or self._budgets.can_run(job)
 
     def start(self, open_round: OpenRound, seats: Bitmap, rounds: list[Round], clock: float) -> Bitmap:
         """These seats of new rounds that are alike have workers. Returns those to deal at once."""
@@ -117,8 +117,12 @@ class LateSeats:
     def _can_afford(self, job: Job, line: _Line, open_round: OpenRound) -> bool:
         seats = line.held[open_round.round.key]
         if not open_round.admitted:
-            is_spent = job.over_budget or self._budgets.rounds_left(job) <= 0
-            return not (is_spent or _could_not_finish(job, open_round, seats))
+            round_, budgets = open_round.round, self._budgets
+            had_workers = round_.eligible >= round_.spec.floor_count
+            fits = (
+                budgets.can_run(job) if had_workers else not job.over_budget and budgets.rounds_left(job) > 0
+            )
+            return fits and not _could_not_finish(job, open_round, seats)
         wanted = _by_need(open_round, seats).items()
         return not job.over_budget or all(line.given[need] + n <= self._slots(need) for need, n in wanted)
 
