@@ -18,7 +18,7 @@ from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.replicated.entry import Entry
-from tallyhouse.rounds.replicated.jobs import Jobs
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.notes import spent_after
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire import bitmaps
@@ -47,23 +47,33 @@ class _Purse:
     inherited: int = 0  # of which so many had ended
     owed: int = 0
     out: int = 0
+    slots: int = 0
     has_fitted: bool = True  # all that it was owed fitted its slots, as it reached its budget
     marks: list[_Mark] = field(default_factory=list)  # the last two
 
+    @property
+    def ended(self) -> int:
+        """Tasks, under this leader."""
+        return max(0, self.dealt - self.inherited - self.out)
+
     def affords(self, budget: Amounts, unpaid: int = 0) -> float:
-        """How many more tasks, which is negative past it. `unpaid` ones may have yet to spend."""
+        """How many more tasks, which is negative past it.
+
+        `unpaid` ones may have yet to spend. But some do so as they start, so the first to end prove little.
+        """
         most = math.inf
         for name, amount in budget.items():
             spent, marks = self.spent.get(name, 0), (_Mark(0, {}), *self.marks[:1])
             since = [(spent - then.get(name, 0), self.dealt - ended) for ended, then in marks]
-            if price := max(paid / max(1, tasks / 2, tasks - unpaid) for paid, tasks in since):
+            if price := max(paid / max(1, min(tasks, self.slots) / 2, tasks - unpaid) for paid, tasks in since):
                 most = min(most, (amount - spent) / price)
         return most
 
 
 class Budgets:
-    def __init__(self, jobs: Jobs, rounds: OpenRounds, sessions: Sessions, fleet: Fleet) -> None:
-        self._jobs, self._rounds, self._sessions, self._fleet = jobs, rounds, sessions, fleet
+    def __init__(self, machine: Machine, rounds: OpenRounds, sessions: Sessions, fleet: Fleet) -> None:
+        self._jobs, self._rounds, self._sessions, self._fleet = machine.jobs, rounds, sessions, fleet
+        self._machine = machine
         self._purses: dict[int, _Purse] = {}  # by job
         self._good_until = -math.inf
 
@@ -86,9 +96,9 @@ class Budgets:
         if not job.spec.budget or not (supply := self._fleet.total(job.spec.need)).able:
             return math.inf
         purse, room = self._purse(job), float(supply.slots)
-        if (ended := purse.dealt - purse.inherited - purse.out) > 0 and (purse.spent or _graded(job)):
+        if trusted := _trusted(job, purse):
             at_price = (room + purse.affords(job.spec.budget, purse.out)) / SLACK
-            room = min(at_price, room + TRUSTED_TIMES * ended)
+            room = min(at_price, room + trusted)
         is_idle = not purse.owed and purse.affords(job.spec.budget) > 0
         return max(is_idle, (room - purse.owed) // min(job.spec.fanout, supply.able))
 
@@ -97,8 +107,8 @@ class Budgets:
         if not job.spec.budget or not (supply := self._fleet.total(job.spec.need)).able:
             return True
         purse = self._purse(job)
-        if not (purse.spent or _graded(job)):
-            return purse.owed < supply.slots
+        if purse.owed >= supply.slots + _trusted(job, purse):
+            return False
         room = supply.slots + purse.affords(job.spec.budget, purse.out)
         return purse.owed + min(job.spec.fanout, supply.able) <= room
 
@@ -129,6 +139,7 @@ class Budgets:
         if job.id not in self._purses:
             keys = range(round_key(job.id, job.sealed + 1), round_key(job.id, job.opened + 1))
             purse = self._purses[job.id] = _Purse(dict.keys(self._jobs.open) & keys, job.spent)
+            purse.begun -= {round_.key for round_ in self._machine.just_opened}  # which are yet to be dealt
             sample, step = _sample(purse.begun)
             purse.dealt = _graded(job) * min(job.spec.wave or job.spec.fanout, job.spec.fanout)
             purse.dealt += step * sum(_logged_tasks(self._jobs.open[key]) for key in sample)
@@ -139,6 +150,7 @@ class Budgets:
 
     def _count(self, job: Job, purse: _Purse) -> None:
         supply = self._fleet.total(job.spec.need)
+        purse.slots = supply.slots
         purse.begun &= dict.keys(self._jobs.open)
         (sample, step), purse.owed, purse.out = _sample(purse.begun), 0, 0
         for key in sample:
@@ -165,6 +177,11 @@ class Budgets:
         dealt = seen.offered | seen.queued | answered
         allowed = (open_round.admitted or (dealt and ~seen.seats)) & bitmaps.every(most)
         return out.bit_count(), min((allowed & ~dealt).bit_count(), able)
+
+
+def _trusted(job: Job, purse: _Purse) -> int:
+    """How many tasks beyond its slots it may be owed. Those that ended unanswered show no price."""
+    return TRUSTED_TIMES * purse.ended if purse.spent or _graded(job) else 0
 
 
 def _sample(keys: set[int]) -> tuple[list[int], int]:
