@@ -88,6 +88,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         raise NotImplementedError
 
     @property
+    def likely_value_bytes(self) -> int:
+        """As far as that is known before any has come."""
+        return 0
+
+    @property
     def grows(self) -> bool:
         """Whether each value may add to the result, which can then pass RESULT_BYTES."""
         return self.footprint.entries > 0

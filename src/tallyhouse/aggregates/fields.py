@@ -56,6 +56,10 @@ class Fields(Base, frozen=True, tag="fields"):
         return any(part.votes for part in self.fields.values())
 
     @cached_property
+    def likely_value_bytes(self) -> int:
+        return sum(part.likely_value_bytes for part in self.fields.values())
+
+    @cached_property
     def footprint(self) -> Footprint:
         own = Footprint(8 + (MAX_NAME_BYTES + 2) * len(self.fields))
         return Footprint(*map(sum, zip(own, *(part.footprint for part in self.fields.values()), strict=True)))

@@ -66,6 +66,10 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
     def footprint(self) -> Footprint:
         return Footprint(32 + 8 * self.dim)
 
+    @property
+    def likely_value_bytes(self) -> int:
+        return 8 * self.dim
+
     def _plain(self, blob: bytes) -> NDArray[Any] | None:
         """The usual value, an array of floats of the right length, read in place."""
         head, dtype = self._heads.get(len(blob), (None, None))

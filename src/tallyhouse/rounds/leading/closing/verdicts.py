@@ -20,6 +20,7 @@ class Verdicts(NamedTuple):
     outcomes: list[bytes]  # for each report: 32 bits a result
     runs: bytes  # all that is to be logged
     failures: list[tuple[int, int, bytes]]  # some of each open round's: see samples.py
+    sizes: dict[int, list[int]]  # of the values that were checked, by job
 
 
 Routes = dict[int, dict[int, int]]  # destinations, by job and origin. Drop a job's whenever it changes.
@@ -34,7 +35,7 @@ def decide(
     clock: float,
 ) -> Verdicts:
     """`sealing` has the rounds whose seals were begun in earlier entries."""
-    allowance = Allowance(stopwatch)
+    allowance, sizes = Allowance(stopwatch), dict[int, list[int]]()
     cannot_wait = {job for report in reports for job in report.cannot_wait}
     for job_id in cannot_wait:
         known.pop(job_id, None)
@@ -53,6 +54,7 @@ def decide(
         if not allowance.has_time(job_of(key)):
             return Code.AGAIN
         began = stopwatch()
+        sizes.setdefault(job_of(key), []).append(len(blob))
         fault = fault_in(machine.rounds[key].spec.aggregate, blob)
         allowance.charge(job_of(key), began)
         return fault
@@ -61,7 +63,7 @@ def decide(
         known.clear()
     batches = tuple([(report.results, report.blobs) for report in reports])
     outcomes, runs, failures = _verdicts.decide(machine.sheets, sealing, batches, known, route, judge, clock)
-    return Verdicts(outcomes, runs, failures)
+    return Verdicts(outcomes, runs, failures, sizes)
 
 
 def fault_in(aggregate: Aggregate, blob: bytes) -> int:

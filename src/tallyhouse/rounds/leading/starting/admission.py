@@ -400,6 +400,7 @@ class Admission:
                 self._opened += parts_of(job.spec)
                 live, started = self._fleet.total(need).live, self._restarts.start_of(job, number, clock)
                 self._overload.started(job.spec)
+                self._arrears.values.started(job, sum(seats for _, seats in wants))
                 self._fleet.throttles.started(job, number, started)
                 self._restarts.opened(job, started)
                 return Open(job.id, started, live, need.version)
@@ -419,7 +420,7 @@ class Admission:
             return 0
         seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         left = min(len(job.queue), job.may_open, self._budgets.rounds_left(job)) - opened
-        most = int(min(left, room, self._overload.bulk_openings(spec)))
+        most = int(min(left, room, self._overload.bulk_openings(spec), self._arrears.values.rounds_left(job)))
 
         def is_too_many(count: int) -> bool:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
@@ -435,6 +436,7 @@ class Admission:
         self._opened += count / SMALL_OPENS
         if count:
             self._overload.started(spec, count)
+            self._arrears.values.started(job, seats, count)
         return count
 
     def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:

@@ -8,6 +8,8 @@ The same goes for a job whose values come faster than they are logged, and would
 import math
 
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.starting.values_due import ValuesDue
+from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import round_key
 
@@ -18,7 +20,8 @@ EXPLAINED_S = 3.0  # after a start was last held back, since such a job is in an
 
 
 class Arrears:
-    def __init__(self, rounds: OpenRounds) -> None:
+    def __init__(self, jobs: Jobs, rounds: OpenRounds) -> None:
+        self.values = ValuesDue(jobs)
         self._rounds, self._clock = rounds, -math.inf
         self._put_off_since: dict[int, float] = {}  # by job: every entry since has lacked time for its seal
         self._backed_up: set[int] = set()  # jobs: see gateway/room.py
@@ -27,6 +30,7 @@ class Arrears:
     def follow(self, put_off: set[int], backed_up: set[int], clock: float) -> None:
         """Call it for each entry, with the jobs whose seals it had no time to finish."""
         self._backed_up = backed_up
+        self.values.follow(backed_up, clock)
         self._clock, now = clock, self._rounds.looks.now
         self._put_off_since = {job: self._put_off_since.get(job, now) for job in put_off}
         self._held_at = {job: at for job, at in self._held_at.items() if at > clock - EXPLAINED_S}
@@ -35,7 +39,7 @@ class Arrears:
         """Whether the job must start no round now."""
         bearable_s = min(max(BEHIND_S, LOOK_SHARE * job.spec.deadline), LONGEST_LOOK_S)
         is_behind = self._rounds.looks.wait_s(job.id) > bearable_s or self._has_seals_queued(job)
-        is_held = is_behind or job.id in self._backed_up
+        is_held = is_behind or job.id in self._backed_up or not self.values.rounds_left(job)
         if is_held:
             self._held_at[job.id] = self._clock
         return is_held

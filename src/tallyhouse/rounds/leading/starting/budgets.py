@@ -65,7 +65,9 @@ class _Purse:
         for name, amount in budget.items():
             spent, marks = self.spent.get(name, 0), (_Mark(0, {}), *self.marks[:1])
             since = [(spent - then.get(name, 0), self.dealt - ended) for ended, then in marks]
-            if price := max(paid / max(1, min(tasks, self.slots) / 2, tasks - unpaid) for paid, tasks in since):
+            if price := max(
+                paid / max(1, min(tasks, self.slots) / 2, tasks - unpaid) for paid, tasks in since
+            ):
                 most = min(most, (amount - spent) / price)
         return most
 
