@@ -4,7 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.wire.calls import ChangeJob, Submit
 from tests.seats.bench import Bench, counts
 from tests.seats.test_notes import change
 
@@ -184,3 +185,34 @@ def test_their_deadlines_run_only_while_they_could_have_started(meanwhile):
     assert len(bench.seals) < 100
     bench.run(3)
     assert len(bench.seals) == 250
+
+
+def test_a_backlog_outlasts_the_rounds_that_lost_their_workers():
+    bench = Bench(fanout=1, deadline=8)
+    workers = bench.hire("abc", slots=4)
+    bench.submit(250)
+    bench.run(6)
+    end(bench, workers, 7)
+    bench.hire("abc", work_s=0.3, slots=2)
+    bench.run(14)
+    assert sum(seal.status == "complete" for seal in bench.seals) == 250 - 12
+
+
+def submit_for(bench, versions):
+    for number, version in enumerate(versions):
+        call = Submit(job=1, input=b"\0", request=b"r", key=str(number), version=version)
+        bench.shards[1].leader.command(CheckedSubmit(call, 1 << 30), id)
+    bench.run(0.5)
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+def test_another_versions_worker_starts_a_backlog_only_for_an_input_of_its_own(has_input):
+    bench = Bench(fanout=1, deadline=8)
+    workers = bench.hire("abc", work_s=0.3, slots=2, version="v1")
+    [other] = bench.hire("a", work_s=0.3, version="v2")
+    submit_for(bench, ["v1"] * 125 + ["v2"] * has_input + ["v1"] * 125)
+    end(bench, workers, 7)
+    assert len(other.tasks) == has_input
+    bench.hire("abc", work_s=0.3, slots=2, version="v1")
+    bench.run(14)
+    assert has_input or [seal.status for seal in bench.seals] == ["complete"] * 250

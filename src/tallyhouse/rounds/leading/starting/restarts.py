@@ -24,12 +24,22 @@ UNWATCHED_S = 1.0  # after which an absence is forgotten, as the job may have be
 
 @dataclass(slots=True)
 class _Absence:
-    """Of all of a job's workers."""
+    """Of all the workers for a job's next input."""
 
     spec: JobSpec
     seen_at: float
+    is_whole: bool = False  # no worker could take any of its inputs
+    versions: set[str | None] = field(default_factory=set)  # that those ask for
     paced_until: float = -math.inf  # by its rate
     starts: deque[tuple[int, float]] = field(default_factory=deque)  # of its inputs up to each number
+
+    def note_inputs(self, job: Job, clock: float) -> None:
+        """Those that are new could start now."""
+        noted = max(job.opened, self.starts[-1][0] if self.starts else 0)
+        if (last := min(job.submitted, job.settled + job.most_open)) > noted:
+            self.starts.append((last, clock))
+            new = [each for each in job.queue[noted - job.opened :] if not each.is_withdrawn]
+            self.versions |= {each.version for each in new} | {each.version for each in job.spool.all_terms}
 
 
 class Restarts:
@@ -39,20 +49,20 @@ class Restarts:
         self._absences: dict[int, _Absence] = {}  # by job
 
     def follow(self, job: Job, needs: list[Need], clock: float) -> None:
-        """Call it first, with the choices for the job's next input."""
+        """Call it first, with the choices for the job's next input. A slowed job starts few anyway."""
         fleet, spec, absence = self._fleet, job.spec, self._absence(job, clock)
-        if any(fleet.total(need).able for need in needs):
+        if any(fleet.total(need).able for need in needs) or fleet.throttles.is_slowed(job.id):
             self._absences.pop(job.id, None)
             return
-        if self._has_lost_all(job) and not any(fleet.is_away(spec, need) for need in needs):
+        had_workers = any((job.id, tag) in self._ends for tag in spec.panel or [""]) or self._had_workers(job)
+        if had_workers and not any(fleet.is_away(spec, need) for need in needs):
             if absence is None:
                 self._absences = {id: each for id, each in self._absences.items() if id in self._jobs}
                 absence = self._absences[job.id] = _Absence(spec, clock)
-            last = min(job.submitted, job.settled + job.most_open)
-            if not absence.starts or last > absence.starts[-1][0]:
-                absence.starts.append((last, clock))
+            absence.note_inputs(job, clock)
         if absence:
-            absence.seen_at = clock
+            has_no_use = len(absence.versions) <= 1 and not any(fleet.total(need).live for need in needs)
+            absence.seen_at, absence.is_whole = clock, has_no_use or not fleet.total(spec.need).able
 
     def most_open(self, job: Job, number: int, tag: str, need: Need, clock: float) -> float:
         """Before that round. `tag` is one of its panel's, or "" if it has none."""
@@ -66,7 +76,7 @@ class Restarts:
         ends = self._ends.get((job.id, tag), -math.inf)
         if (started := self.start_of(job, number, clock)) == clock and self._fleet.is_away(spec, need):
             return 1
-        is_early = started > clock - spec.deadline and (clock < ends or self._has_lost_all(job))
+        is_early = started > clock - spec.deadline and (clock < ends or self._has_lost_all(job, clock))
         return RESTART_ROUNDS if is_early else math.inf
 
     def start_of(self, job: Job, number: int, clock: float) -> float:
@@ -90,10 +100,9 @@ class Restarts:
             else None
         )
 
-    def _has_lost_all(self, job: Job) -> bool:
-        """Of any version or tag. A job that is slowed starts few rounds anyway."""
-        has_none = not (self._fleet.total(job.spec.need).able or self._fleet.throttles.is_slowed(job.id))
-        return has_none and self._had_workers(job)
+    def _has_lost_all(self, job: Job, clock: float) -> bool:
+        absence = self._absence(job, clock)
+        return absence is not None and absence.is_whole
 
     def _had_workers(self, job: Job) -> bool:
         """By the log alone, so that neither a pause nor a new leader forgets it.
