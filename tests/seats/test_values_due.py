@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tallyhouse import Collect, Sum, VectorMean
+from tallyhouse.aggregates import coerce
 from tallyhouse.rounds.leading.starting import values_due
 from tests.seats.bench import Bench
 from tests.seats.test_notes import job_of
@@ -11,7 +12,7 @@ from tests.seats.test_notes import job_of
 VECTORS = VectorMean(120_000)
 
 
-@pytest.mark.parametrize("aggregate", [VECTORS, {"n": Sum(), "mean": VECTORS}])
+@pytest.mark.parametrize("aggregate", [VECTORS, coerce({"n": Sum(), "mean": VECTORS})])
 @pytest.mark.parametrize("fanout", [1, 18])
 def test_a_burst_of_large_rounds_does_not_all_start_on_free_slots(aggregate, fanout):
     bench = Bench(aggregate=aggregate, fanout=fanout, deadline=60)
