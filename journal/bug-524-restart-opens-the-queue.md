@@ -37,11 +37,14 @@ Further attempts, a periodic job's rounds that waited for slots, and spend that 
 - Holding slots for every wave at all times needs no price, but would run the guide's example at an eighth of its speed.
 - Only holding back waves at the budget would leave most open rounds unfinished.
 - A first version dealt a second attempt on the failure that carried the first one's spend. The count now includes the entry being made.
+- An independent model tester found that it spoilt a periodic job far from its budget. After an election, the spend of every task that was out counted as the price of one. And the slack that suits a queued input held back a round whose deadline was running. Such a round now waits only for the margin itself.
 
 ## Long absences
 
 After the patience and 3 s, the whole queue started, and the next workers could not reach most of it in time. Yet promise 3 lets no input wait for workers that do not exist, and only time tells which case it is.
 So a job that has lost all its workers now leaves its queue unopened, and notes when each input could have started. If no worker comes within a deadline, the round opens with that start and seals short at once, as it would have then. If one comes, nothing has been lost.
+
+That tester found two holes in this. The job forgot that it had had workers once its open rounds sealed short, and one worker of a version that no input asked for ended the wait. Both are mended.
 
 ## A periodic job's rate
 
@@ -52,7 +55,7 @@ A test that wanted 14 tasks in a second at `rate=4` was replaced.
 
 `tests/known/test_524_what_is_left.py` shows these.
 
-- A queue that is filled before its job has had workers all starts, as the manual says.
+- A queue that is filled before its job has had workers all starts, as the manual says. So does one that has work for another tag's or version's live workers.
 - The noted starts are the leader's own, so an election or an update begins those deadlines again. With some workers but too few, inputs past the first 32 still wait for the patience and 3 s.
 - Seats that already wait at gateways run whatever the budget. They matter only if the price has just more than doubled.
 
