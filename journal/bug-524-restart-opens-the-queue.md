@@ -44,7 +44,7 @@ Further attempts, a periodic job's rounds that waited for slots, and spend that 
 After the patience and 3 s, the whole queue started, and the next workers could not reach most of it in time. Yet promise 3 lets no input wait for workers that do not exist, and only time tells which case it is.
 So a job that has lost all its workers now leaves its queue unopened, and notes when each input could have started. If no worker comes within a deadline, the round opens with that start and seals short at once, as it would have then. If one comes, nothing has been lost.
 
-That tester found two holes in this. The job forgot that it had had workers once its open rounds sealed short, and one worker of a version that no input asked for ended the wait. Both are mended.
+That tester found two holes in this. The job forgot that it had had workers once its open rounds sealed short, and one worker of a version that no input asked for ended the wait. Both are mended, as is a third: a second spent in arrears began the deadlines again.
 
 ## A periodic job's rate
 

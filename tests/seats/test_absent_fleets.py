@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from tallyhouse.rounds.leading.starting.arrears import Arrears
 from tallyhouse.rounds.replicated.entry import CheckedSubmit
 from tallyhouse.wire.calls import ChangeJob, Submit
 from tests.seats.bench import Bench, counts
@@ -162,6 +163,15 @@ def test_no_input_seals_later_for_having_waited_for_workers_that_never_came():
     assert len(bench.seals) == 300
     assert all(one.started <= next_.started for one, next_ in pairwise(bench.seals[30:]))
     assert all(8 <= seal.elapsed + 1e-6 < 8.2 for seal in bench.seals[30:])
+
+
+def test_nor_for_having_stood_aside_meanwhile(monkeypatch):
+    bench = backlog_without_workers()
+    with monkeypatch.context() as patch:
+        patch.setattr(Arrears, "holds", lambda *_: True)
+        bench.run(3)
+    bench.run(4)
+    assert len(bench.seals) == 250
 
 
 def test_such_inputs_start_at_their_rate():

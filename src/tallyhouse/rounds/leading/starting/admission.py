@@ -106,6 +106,7 @@ class Admission:
         return bool(self._lines or self._aside or self._cancelled)
 
     def review(self, job: Job) -> None:
+        self._restarts.watch(job)
         spec = job.spec
         if (spec.every is None or not may_start(job)) and job.queue and job.queue[0].is_withdrawn:
             self.withdraw(job.id)
@@ -134,6 +135,7 @@ class Admission:
         self._clock = clock
         self._shares.begin(self._opened_by_job, clock)
         for job in [self._jobs[job_id] for job_id in self._aside]:
+            self._restarts.watch(job)
             if not self._stands_aside(job, clock):
                 self._aside.remove(job.id)
                 self.review(job)

@@ -19,7 +19,6 @@ from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import round_key
 
 RESTART_ROUNDS = 32  # just after its workers have ended
-UNWATCHED_S = 1.0  # after which an absence is forgotten, as the job may have been paused or had workers
 
 
 @dataclass(slots=True)
@@ -27,7 +26,7 @@ class _Absence:
     """Of all the workers for a job's next input."""
 
     spec: JobSpec
-    seen_at: float
+    needs: list[Need]
     is_whole: bool = False  # no worker could take any of its inputs
     versions: set[str | None] = field(default_factory=set)  # that those ask for
     paced_until: float = -math.inf  # by its rate
@@ -50,7 +49,7 @@ class Restarts:
 
     def follow(self, job: Job, needs: list[Need], clock: float) -> None:
         """Call it first, with the choices for the job's next input. A slowed job starts few anyway."""
-        fleet, spec, absence = self._fleet, job.spec, self._absence(job, clock)
+        fleet, spec, absence = self._fleet, job.spec, self._absence(job)
         if any(fleet.total(need).able for need in needs) or fleet.throttles.is_slowed(job.id):
             self._absences.pop(job.id, None)
             return
@@ -58,11 +57,17 @@ class Restarts:
         if had_workers and not any(fleet.is_away(spec, need) for need in needs):
             if absence is None:
                 self._absences = {id: each for id, each in self._absences.items() if id in self._jobs}
-                absence = self._absences[job.id] = _Absence(spec, clock)
+                absence = self._absences[job.id] = _Absence(spec, needs)
             absence.note_inputs(job, clock)
         if absence:
             has_no_use = len(absence.versions) <= 1 and not any(fleet.total(need).live for need in needs)
-            absence.seen_at, absence.is_whole = clock, has_no_use or not fleet.total(spec.need).able
+            absence.needs, absence.is_whole = needs, has_no_use or not fleet.total(spec.need).able
+
+    def watch(self, job: Job) -> None:
+        """For one that is not in line. A pause or a worker ends its absence all the same."""
+        absence = self._absences.get(job.id)
+        if absence and (not job.runs or any(self._fleet.total(need).able for need in absence.needs)):
+            del self._absences[job.id]
 
     def most_open(self, job: Job, number: int, tag: str, need: Need, clock: float) -> float:
         """Before that round. `tag` is one of its panel's, or "" if it has none."""
@@ -76,12 +81,12 @@ class Restarts:
         ends = self._ends.get((job.id, tag), -math.inf)
         if (started := self.start_of(job, number, clock)) == clock and self._fleet.is_away(spec, need):
             return 1
-        is_early = started > clock - spec.deadline and (clock < ends or self._has_lost_all(job, clock))
+        is_early = started > clock - spec.deadline and (clock < ends or self._has_lost_all(job))
         return RESTART_ROUNDS if is_early else math.inf
 
     def start_of(self, job: Job, number: int, clock: float) -> float:
         """Of that round, if it opens now."""
-        if (absence := self._absence(job, clock)) is None:
+        if (absence := self._absence(job)) is None:
             return clock
         while absence.starts and absence.starts[0][0] <= job.opened:
             absence.starts.popleft()
@@ -92,16 +97,12 @@ class Restarts:
         if job.spec.rate and (absence := self._absences.get(job.id)):
             absence.paced_until = started + job.spec.fanout / job.spec.rate
 
-    def _absence(self, job: Job, clock: float) -> _Absence | None:
+    def _absence(self, job: Job) -> _Absence | None:
         absence = self._absences.get(job.id)
-        return (
-            absence
-            if absence and absence.spec is job.spec and clock < absence.seen_at + UNWATCHED_S
-            else None
-        )
+        return absence if absence and absence.spec is job.spec else None
 
-    def _has_lost_all(self, job: Job, clock: float) -> bool:
-        absence = self._absence(job, clock)
+    def _has_lost_all(self, job: Job) -> bool:
+        absence = self._absence(job)
         return absence is not None and absence.is_whole
 
     def _had_workers(self, job: Job) -> bool:
