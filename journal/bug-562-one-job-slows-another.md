@@ -12,7 +12,7 @@
 
 **Cause.** Only free slots bounded the starts. A job was held back once its values had piled up at a gateway, by when its rounds were open. By reading, gateways past their limit then sent workers away, which sent everything again.
 
-**Fix.** `starting/values_due.py` charges each start for the bytes that it will bring, by the job's latest values or else its vectors' length. A job may be 64 MiB ahead. Each seal pays one start back, and time pays 32 MiB a second.
+**Fix.** `ValuesDue` in `starting/arrears.py` charges each start for the bytes that it will bring, by the job's latest values or else its vectors' length. A job may be 64 MiB ahead. Each seal pays one start back, and time pays 32 MiB a second.
 A plain bound on open rounds would have left a fleet of slow tasks idle.
 
 **What is left.** The size of a `Collect` or `TopK` value is unknown until the first comes, and rounds that open with no workers are charged nothing. To assume the worst would slow every such job's start.

@@ -1,5 +1,5 @@
 from tallyhouse import Collect
-from tallyhouse.rounds.leading.starting import values_due
+from tallyhouse.rounds.leading.starting import arrears
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tests.known.symptom import known, shows
@@ -23,8 +23,8 @@ def test_a_small_job_skips_no_start_while_another_jobs_values_slow_every_commit(
 
 @known("nothing tells the size of such values until the first has come")
 def test_a_first_burst_of_large_items_keeps_to_its_window(monkeypatch):
-    monkeypatch.setattr(values_due, "WINDOW_BYTES", 100_000)
-    monkeypatch.setattr(values_due, "BYTES_PER_S", 1)
+    monkeypatch.setattr(arrears, "WINDOW_BYTES", 100_000)
+    monkeypatch.setattr(arrears, "BYTES_PER_S", 1)
     bench = Bench(fanout=1, aggregate=Collect())
     bench.hire("abc", work_s=0.3, value=bytes(10_000), slots=64)
     bench.submit(40)

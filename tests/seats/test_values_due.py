@@ -5,7 +5,7 @@ import pytest
 
 from tallyhouse import Collect, Sum, VectorMean
 from tallyhouse.aggregates import coerce
-from tallyhouse.rounds.leading.starting import values_due
+from tallyhouse.rounds.leading.starting import arrears
 from tests.seats.bench import Bench
 from tests.seats.test_notes import job_of
 
@@ -34,8 +34,8 @@ def test_rounds_with_no_workers_bring_no_values():
 
 def small_window(monkeypatch, value, **fields):
     """For ten values of 10 KB, after one round has shown their size."""
-    monkeypatch.setattr(values_due, "WINDOW_BYTES", 100_000)
-    monkeypatch.setattr(values_due, "BYTES_PER_S", 1)
+    monkeypatch.setattr(arrears, "WINDOW_BYTES", 100_000)
+    monkeypatch.setattr(arrears, "BYTES_PER_S", 1)
     bench = Bench(fanout=1, **fields)
     bench.hire("abc", work_s=0.3, value=value, slots=64)
     bench.submit()
