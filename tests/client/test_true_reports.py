@@ -70,6 +70,19 @@ def test_sigterm_withdraws_a_runs_inputs_too(shared, crew, tmp_path):
     assert job.info().withdrawn == 10
 
 
+def test_so_it_does_if_the_reader_of_its_output_has_ended_too(shared, crew, tmp_path):
+    crew.hire(lambda task, _: 1, 1)
+    job = crew.job(th.Sum(), fanout=1, deadline=20, paused=True)
+    command = [sys.executable, "-m", "tallyhouse", "submit", job.name, numbers(tmp_path, 10), "--key=id"]
+    with subprocess.Popen([*command, "--profile", shared.profile()], stderr=subprocess.PIPE) as driver:
+        eventually(lambda: job.info().submitted == 10, 60)
+        driver.stderr.close()
+        driver.terminate()
+    job.resume()
+    job.seal(10, timeout=60)
+    assert job.info().withdrawn == 10
+
+
 def test_a_large_files_input_that_is_too_large_for_the_fan_out_stops_it_first(shared, crew, tmp_path):
     rows = [f"{n},{'word ' * 500}\n" for n in range(1000)]
     (path := tmp_path / "a.csv").write_text("".join(["id,text\n", *rows, f"z,{'x' * 1_000_000}\n"]))

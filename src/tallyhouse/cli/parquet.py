@@ -4,6 +4,7 @@ import datetime
 import re
 from collections.abc import Callable, Collection
 from functools import partial
+from struct import unpack
 from typing import Any
 
 import msgspec
@@ -60,7 +61,19 @@ def _checked_table(data: bytes) -> Any:
         raise ValueError(f"it says that it has {file.metadata.num_rows:,} rows, and holds {table.num_rows:,}")
     if len(set(table.column_names)) < table.num_columns:
         raise ValueError(f"two of its columns have the same name: {shown(table.column_names)}")
+    for path in (column.path for column in file.schema if column.converted_type == "INTERVAL"):
+        if path not in table.column_names:
+            raise ValueError(f"{path!r} is an interval inside another column. Give it a column of its own")
+        texts = [_unless_null(_interval_text, cell) for cell in table[path].to_pylist()]
+        table = table.set_column(table.column_names.index(path), path, pyarrow.array(texts, "string"))
     return table
+
+
+def _interval_text(cell: bytes) -> str:
+    """DuckDB writes durations so, and Arrow gives only their bytes."""
+    months, days, milliseconds = unpack("<III", cell)
+    rest = str(msgspec.to_builtins(datetime.timedelta(days, milliseconds=milliseconds)))
+    return f"P{months}M{rest[1:]}" if months else rest
 
 
 def _check_is_one_file(data: bytes, metadata: Any) -> None:

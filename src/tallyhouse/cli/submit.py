@@ -6,7 +6,7 @@ import signal
 import sys
 from collections import Counter
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
@@ -250,6 +250,10 @@ class _Output:
                     self._tally.add(seal)
                     if self._chars > FLUSH_CHARS:
                         self.flush()
+            except KeyboardInterrupt:
+                with suppress(BrokenPipeError):
+                    self.flush()
+                raise
             finally:
                 self.flush()
 
@@ -265,16 +269,18 @@ class _Output:
 
 
 def _withdraw(job: Run, tally: _Tally) -> None:
-    """Only its own inputs, since other drivers may share the job."""
+    """Only its own inputs, since other drivers may share the job. The signal may have ended its reader."""
     stop = _suggestion("job", "cancel", job.name)
-    click.echo(f"\nWithdrawing the inputs that have not started. If this is cut short: {stop}", err=True)
+    with suppress(BrokenPipeError):
+        click.echo(f"\nWithdrawing the inputs that have not started. If this is cut short: {stop}", err=True)
     job.withdraw()
-    _summarize(job.name, tally)
-    click.echo(
-        f"Withdrawn. Rounds that had started still run, for up to {job.spec.deadline:g} s, and their grades "
-        "are kept. Run the same command to go on.",
-        err=True,
-    )
+    with suppress(BrokenPipeError):
+        _summarize(job.name, tally)
+        click.echo(
+            f"Withdrawn. Rounds that had started still run, for up to {job.spec.deadline:g} s, and their "
+            "grades are kept. Run the same command to go on.",
+            err=True,
+        )
 
 
 def _summarize(job: str, tally: _Tally) -> None:
