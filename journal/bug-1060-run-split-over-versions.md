@@ -15,8 +15,11 @@ Inputs behind slow probes try their version until it fails or leaves. The shard 
 
 **Weighed and dropped.** Letting any probe's grade bind all unchosen inputs would mix two runs whose probes have different versions. An id for each run would use up the few kinds of terms that a queue on disk may have.
 
-**Limits, by reading.** Until a run has its version, a later key that some served version has graded gets that grade. A job remembers its last 32 such runs.
+**Two holes in the first fix,** which an independent model tester of the fixes found. A pause of the probes' workers let the rest open under another version: a run now waits for its own open rounds, live or not.
+And a batch that named a queued round got any version's stored grades: such a key is now refused as `Overloaded` until the run has its version.
 
-**Tests.** `tests/seats/test_runs_beside_others.py`, and the last three of `tests/client/test_undecided_batches.py`.
+**Limits, by reading.** Until then `enqueue` passes over a key that any served version has graded, which the collecting `map` asks if need be. A caller that names a version for one queued key still takes that input out of its run. A job remembers its last 32 such runs.
+
+**Tests.** `tests/seats/test_runs_beside_others.py`, and the last four of `tests/client/test_undecided_batches.py`.
 
 **Cost.** Shard format 9 and link protocol 9. A request that names a round takes one commit more. A run whose workers are replaced after its first grade now seals short, as any bound run does. Speed was not measured.

@@ -119,3 +119,23 @@ def test_a_run_whose_probes_are_slow_keeps_to_their_version(shared, crew, releas
     eventually(lambda: job.info().opened > 8)
     release(own.version, waits)
     assert {job.seal(n, timeout=60).version for n in range(1, 25)} == {own.version} and not other.inputs
+
+
+def test_a_queued_rounds_version_gets_no_grade_that_may_be_anothers(shared, crew, release):
+    api, job = Api(shared), panel(crew, deadline=20)
+    release("r1", gives(1)), release("r2", gives(2))
+    job.submit(12, key=12, version="r1").result(30)
+    job.submit(0, version="r2").result(30)
+    job.pause()
+    name = send(api, job, range(12))["version"]
+    assert send(api, job, [12], version=name)["rounds"][0]["error"] == "Overloaded"
+    job.cancel(["0"])
+    api("POST", ROUNDS, {"input": 0, "version": "(as round 3)"}, 409, job=job.name)
+    job.cancel(["5"])
+    api("POST", ROUNDS, {"input": 0, "version": "(as round 8)"}, 409, job=job.name)
+    job.resume()
+    assert (
+        job.seal(14, timeout=30).version
+        == seals_of(job, send(api, job, [12], version=name))[0].version
+        == "r2"
+    )

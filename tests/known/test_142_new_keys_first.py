@@ -18,3 +18,15 @@ def test_a_generator_with_new_records_on_top_stays_with_a_version_that_graded_le
     except th.Conflict as error:
         shows("version=" in str(error))
         raise
+
+
+@pytest.mark.slow
+@known("a generator whose first keys two versions have graded cannot say which has the rest")
+def test_a_generator_stays_with_its_files_version_after_a_smoke_test_past_its_window(crew, release):
+    job, pairs = panel(crew, deadline=20), list(ITEMS.items())
+    release("r1", gives(1)), release("r2", gives(2))
+    list(job.map(pairs, version="r1"))
+    list(job.map(pairs[:20], version="r2"))
+    got = grades(job.map(iter(pairs), window=16))
+    shows(got == {("r2", 2): 60})
+    assert got == {("r1", 1): 60}

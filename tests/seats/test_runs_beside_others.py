@@ -57,3 +57,18 @@ def test_inputs_that_come_after_its_trial_follow_it_and_a_new_run_does_not(is_el
     bench.run(10)
     assert graders(bench) == {("complete", "slow"): 24}
     assert graders(bench, 200)["complete", "quick"] == 5
+
+
+def test_it_waits_for_probes_whose_workers_pause():
+    bench = Bench(fanout=1, deadline=60)
+    [slow] = bench.hire("a", work_s=6, version="slow", slots=16)
+    bench.hire("aa", work_s=0.5, version="quick", slots=16)
+    enqueue(bench, 1, first=100, version="quick")
+    enqueue(bench, 8, version="slow")
+    enqueue(bench, 16, first=8, favours=TRYING + "slow")
+    bench.run(1)
+    slow.freeze()
+    bench.run(5)
+    slow.frozen = False
+    bench.run(25)
+    assert graders(bench) == {("complete", "slow"): 24}

@@ -274,6 +274,10 @@ def _as_written(share: float) -> tuple[int, int]:
     return Fraction(str(share)).as_integer_ratio()
 
 
+def has_no_version(withdrawn: int) -> str:
+    return f"round {withdrawn} was withdrawn, so it has no version. Name that of a seal"
+
+
 def describe_version(version: str | None) -> str:
     return {None: "no version", ANY_VERSION: "mixed versions"}.get(version, f"version {version!r}")
 

@@ -320,6 +320,7 @@ class Intake:
             if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
                 best = None
             if best is not None:
+                keys.check_in_run(self._shard.machine, job, call, best)
                 if best.status in ("complete", "partial"):
                     self._leader().fleet.bad_inputs.note_graded(job.id)
                 return self._reuse(job, call, best, rounds, last.round, checked)

@@ -6,7 +6,7 @@ A batch may be answered before the shard has chosen its version. Its reply then 
 import re
 
 from tallyhouse.errors import Conflict
-from tallyhouse.model.job import UNCHOSEN, UNDECIDED, JobInfo
+from tallyhouse.model.job import UNCHOSEN, UNDECIDED, JobInfo, has_no_version
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.shapes import NO_VERSION
 from tallyhouse.wire.calls import FindVersions, Insisting, Seals, Submit, Versions
@@ -34,7 +34,7 @@ async def insist(x: Exchange, job: JobInfo, given: str | None, *calls: Insisting
         if number and version and version.startswith(UNCHOSEN):
             call.version = UNDECIDED
             if isinstance(call, Submit):
-                call.favours, call.follows = version.removeprefix(UNCHOSEN), number
+                call.favours, call.follows, call.insists = version.removeprefix(UNCHOSEN), number, True
 
 
 async def _version_of(x: Exchange, job: JobInfo, number: int) -> str | None:
@@ -43,5 +43,5 @@ async def _version_of(x: Exchange, job: JobInfo, number: int) -> str | None:
         return found.stored
     page: Seals = await x.shard_of(job)(Cursor.of([number]).call(job.id, 1, 0.0), Seals)
     if page.seals and page.seals[0].cancelled:
-        raise Conflict(f"round {number} was withdrawn, so it has no version. Name that of a seal")
+        raise Conflict(has_no_version(number))
     return page.seals[0].graded_by if page.seals else UNDECIDED

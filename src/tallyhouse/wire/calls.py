@@ -84,6 +84,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     withdraws: bool = False  # a new round's input, in the entry that queues it, as its run is out of time
     favours: Annotated[str, Meta(max_length=limits.NAME_CHARS + 1)] = UNDECIDED  # see `run_version`
     follows: int = 0  # an earlier round of that run, whose version it takes if the shard has chosen since
+    insists: bool = False  # on that version: until then, Overloaded instead of another run's grade
 
     @property
     def shared_bytes(self) -> int:

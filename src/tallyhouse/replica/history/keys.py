@@ -9,7 +9,8 @@ that are in memory, which is why the leader looks before it logs.
 from msgspec.structs import replace
 
 from tallyhouse import limits, values
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, share_of
+from tallyhouse.errors import Conflict, Overloaded
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version, has_no_version, share_of
 from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.history import unspooling
@@ -107,7 +108,23 @@ def version_for(machine: Machine, job: Job, number: int) -> str | None:
     if round_ := machine.open.get(round_key(job.id, number)):
         is_in_run = is_unchosen(round_.asked.version) and not round_.spec.version
         return unchosen.as_bound(job, round_.asked.version, number) if is_in_run else round_.version
-    return job.queued(number).version if job.opened < number <= job.submitted else UNDECIDED
+    if not job.opened < number <= job.submitted:
+        return UNDECIDED
+    if (queued := job.queued(number)).is_withdrawn:
+        raise Conflict(has_no_version(number))
+    return queued.version
+
+
+def check_in_run(machine: Machine, job: Job, call: Submit, found: Asked) -> None:
+    """A call that insists on its run's version can take no other round's grade until that has one."""
+    if not call.insists or not is_unchosen(asked := call.run_version) or job.spec.version:
+        return
+    may_differ = found.has_grade and found.version not in (UNDECIDED, unchosen.trying(asked))
+    if may_differ and version_for(machine, job, found.round) != asked:
+        raise Overloaded(
+            f"key {call.key!r} has a round by {describe_version(found.version)}, and round "
+            f"{call.follows} has yet to get its version. Send it again once that has sealed"
+        )
 
 
 def _has_waves(job: Job) -> bool:

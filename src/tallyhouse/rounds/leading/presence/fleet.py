@@ -127,7 +127,7 @@ class Fleet:
 
         Where it cannot see, it expects none beside that of the job's last grade, or workers that state none.
         """
-        served, lately = self.served(job), self._lately_live(job.spec)
+        served, lately = self.served(job) or self._at_floor(job.spec), self._lately_live(job.spec)
         if any(count >= job.spec.floor_count for version, count in lately.items() if version not in served):
             return True
         return not self._sessions.knows_fleet and not {None, job.last_version}.issuperset(served)
@@ -213,15 +213,16 @@ class Fleet:
             return False
         if (awaited := self.awaited(job, job.opened + 1, asked)) and self.is_regathering(job, awaited):
             return True
-        live = self._at_floor(job.spec)
-        if not live or (len(live) == 1 and not self.may_regain_rival(job)):
+        if not (live := self._at_floor(job.spec)):
             return False
-        version = self._for_unchosen(job, asked)
-        if version in self.proven(job, job.opened + 1, asked):  # but the run may have begun without it
-            latest = self._machine.jobs.open_rounds(job, after=job.opened - RUN_ROUNDS)
-            probed, others = unchosen.trying(asked), live.keys() - {version}
-            its_own = (each for each in latest if each.asked.version == asked or each.version == probed)
-            return any(each.version in others for each in its_own)
+        version, probed = self._for_unchosen(job, asked), unchosen.trying(asked)
+        latest = self._machine.jobs.open_rounds(job, after=job.opened - RUN_ROUNDS)
+        its_own = (each for each in latest if each.asked.version == asked or each.version == probed)
+        if any(each.version not in (version, UNDECIDED) for each in its_own):
+            return True  # even silent workers may yet grade them
+        has_rival = len(live) > 1 or self.may_regain_rival(job)
+        if not has_rival or version in self.proven(job, job.opened + 1, asked):
+            return False
         is_other = (round_.version != version for round_ in self._machine.jobs.open_rounds(job))
         return job.open_count + opening >= TRIAL_ROUNDS or any(is_other)
 
