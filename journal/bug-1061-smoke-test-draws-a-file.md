@@ -7,7 +7,7 @@ A list did the same in a closed job, if one of its first keys was short.
 
 **Cause.** `map` read ahead only for new keys, and the first 16 keys outranked the rest even where none could be asked.
 
-**Fix.** It also reads ahead on a tie. A closed job takes the version that has rounds for most keys.
+**Fix.** It also reads ahead on a tie. So does `enqueue`, which an independent model tester of the fix found to judge by only 17 large inputs. A closed job takes the version that has rounds for most keys.
 
 **Left as it is.** Where no one version has all the keys, the call still raises `JobClosed`, which now names the other. Giving both would break the promise that a call keeps to one version.
 A smoke test that is longer than `map` reads ahead still wins the tie: see [bug 142](bug-142-file-changes-version.md).

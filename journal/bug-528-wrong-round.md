@@ -21,7 +21,7 @@ Three more ways were mended in 0.8.0:
 | --- | --- | --- |
 | A request was held inside its first TLS record, on a kept connection. | The event loop shows nothing until it can decrypt a record. | The front asks the kernel for each idle connection's count of bytes, every 0.1 to 0.6 s: `tests/web/test_held_records.py`. |
 | By reading: a request trickled in for seconds. | Only single pauses counted. | The time from its first byte to its last does. |
-| `curl --max-time 1` gave up in a cut and exited, and its write undid a later one, 19 times in 20. An independent model tester of the clients found it. | The kernel resends a request after a close. It sends the close only once that is acknowledged, which a node did with its reply. | On a new connection, or one that was idle for 0.2 s, the front acknowledges a change at once, and waits two round trips and 5 ms for a close. That script then had none of 20 undone. A close that is lost again, or that a proxy holds, still comes too late. |
+| `curl --max-time 1` gave up in a cut and exited, and its write undid a later one, 19 times in 20. An independent model tester of the clients found it. | The kernel resends a request after a close. It sends the close only once that is acknowledged, which a node did with its reply. | On a new connection, or one that was idle for 0.2 s, the front acknowledges a change at once, and waits two round trips and 5 ms for a close. That script then had none of 20 undone. A close that is lost again still comes too late. So does one behind HAProxy, as an independent model tester of the fix found: the node knows only its own round trip to the balancer. |
 
 **What no fix can do.** On a connection that is kept, take two senders. One sends A, gives up without closing, and sends B by another connection. The other sends B, and then A.
 If the network holds the first one's A, the nodes get the same bytes at the same times from both, and must obey the second. Any pool of connections, or load balancer, is that second sender, so refusing it would refuse ordinary use.

@@ -40,6 +40,7 @@ def test_its_first_record_is_not_taken_for_a_header(tmp_path, text):
             (first, PHRASES)
             for first in ("Source,Ziel", "Front,Back", "English,Deutsch", "Source text,Polish")
         ),
+        *((first, PHRASES) for first in ("Original,Translated", "Source,MT", "Deutsch,Englisch")),
         ("Prompt,Completion", PHRASES),
         ("question,frage", PHRASES),
         (

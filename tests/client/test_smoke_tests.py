@@ -43,3 +43,11 @@ def test_a_closed_job_that_no_one_version_has_graded_names_the_other(crew, relea
     with pytest.raises(th.JobClosed, match="'r2' graded key 'item-40'"):
         list(job.map(PAIRS))
     assert grades(job.map(PAIRS[40:])) == {("r2", 2): 20}
+
+
+def test_enqueue_reads_past_a_first_batch_that_both_have_graded(crew, release):
+    job, pairs = panel(crew, deadline=20), [(n, "x" * 100_000) for n in range(30)]
+    release("r1", gives(1)), release("r2", gives(2))
+    list(job.map(pairs, version="r1"))
+    list(job.map(pairs[:15], version="r2"))
+    assert (job.enqueue(iter(pairs)), job.info().submitted) == (30, 45)

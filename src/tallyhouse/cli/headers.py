@@ -35,13 +35,8 @@ _USUAL_NAMES = frozenset(
 )
 _LANGUAGES = frozenset(
     """
-    afrikaans albanian amharic arabic armenian basque bengali bulgarian burmese cantonese catalan chinese
-    croatian czech danish deutsch dutch english español estonian farsi filipino finnish français french
-    georgian german greek gujarati hausa hebrew hindi hungarian icelandic indonesian irish italian italiano
-    japanese kannada kazakh khmer korean latin latvian lithuanian malay malayalam mandarin marathi mongolian
-    nederlands nepali norwegian persian polish polski portuguese português punjabi romanian russian serbian
-    slovak slovenian somali spanish svenska swahili swedish tagalog tamil telugu thai turkish ukrainian urdu
-    vietnamese welsh yoruba zulu русский 中文 日本語 한국어
+    arabic chinese deutsch dutch english español français french german hindi italian japanese korean
+    portuguese russian spanish
     """.split()  # noqa: SIM905
 )
 _QUESTIONS = frozenset("domanda frage pergunta pregunta question vraag вопрос 问题 質問 질문".split())  # noqa: SIM905
@@ -49,24 +44,31 @@ _ANSWERS = frozenset(
     "answer antwoord antwort resposta respuesta risposta réponse ответ 答案 回答 답변".split()  # noqa: SIM905
 )
 _SIDES = _LANGUAGES.union(  # of a translation
-    """
-    back cible front input original output reference source src target tgt traducción traduction translation
-    ziel übersetzung
-    """.split()  # noqa: SIM905
+    "back front input original output reference source src target tgt translation".split()  # noqa: SIM905
 )
-_ONE_WORD = [  # known names that translate each other
-    _QUESTIONS,
-    _ANSWERS,
-    *(
-        frozenset(names.split("="))
-        for names in """
-        chinese=中文 dutch=nederlands french=français german=deutsch italian=italiano japanese=日本語
-        korean=한국어 polish=polski portuguese=português russian=русский spanish=español swedish=svenska
-        reply=antwort=respuesta=réponse response=antwort=respuesta=réponse target=cible=ziel text=texte=texto
-        translation=traducción=traduction=übersetzung
-        """.split()  # noqa: SIM905
-    ),
-]
+_SIDES_TRANSLATED = """
+    source quelle fuente fonte bron źródło источник 来源
+    target ziel cible objetivo obiettivo alvo doel cel цель 目标
+    front vorne vorderseite devant frente davanti voorkant przód перед 前面
+    back zurück rücken hinten dos retour atrás espalda indietro costas terug назад 后面
+    input eingabe entrée entrada ingresso invoer ввод 输入
+    output ausgabe sortie salida saída uscita uitvoer вывод 输出
+    reference referenz référence referencia referência riferimento referentie ссылка 参考
+    translation übersetzung traduction traducción tradução traduzione vertaling перевод 翻译
+    arabic arabisch arabe árabe arabo арабский
+    chinese chinesisch chinois chino chinês cinese китайский 中文
+    dutch nederlands niederländisch néerlandais holandés olandese
+    english englisch anglais inglés inglês inglese engels английский 英语
+    french français französisch francés francês francese французский 法语
+    german deutsch allemand alemán alemão tedesco duits немецкий 德语
+    italian italiano italienisch italien итальянский
+    japanese japanisch japonais japonés giapponese японский 日本語
+    korean koreanisch coréen coreano корейский 한국어
+    portuguese português portugiesisch portugais portugués portoghese
+    russian russisch russe ruso russo русский
+    spanish español spanisch espagnol espanhol spagnolo испанский
+"""
+_ONE_WORD = [_QUESTIONS, _ANSWERS, *(frozenset(line.split()) for line in _SIDES_TRANSLATED.splitlines())]
 _NAMES_OF_TEXTS = (_SIDES | _QUESTIONS | _ANSWERS).union(  # above sentences, but no sign in a list of words
     """
     assistant chosen claim definition evidence feedback headline human paraphrase rejected reply
@@ -156,13 +158,11 @@ def _is_known(name: str) -> bool:
 
 def _may_be_translated(cells: list[str], below: list[list[str]]) -> bool:
     """Whether they may be one word in several languages, as `Time,Zeit`, so that a known name is no sign."""
-    if len(cells) < 2:
-        return False
-    if any(same.issuperset(map(str.lower, cells)) for same in _ONE_WORD):
+    if len(cells) > 1 and any(same.issuperset(map(str.lower, cells)) for same in _ONE_WORD):
         return True
-    named = [cell for cell in cells if _is_known(cell) or _SIDES.intersection(_words_of([cell]))]
-    needed = 2 if _SIDES.intersection(_words_of(cells)) else len(cells)
-    return len(named) < needed and _are_translations(below, len(cells))
+    if len(cells) < 2 or _SIDES.intersection(_words_of(cells)):
+        return False
+    return not all(map(_is_known, cells)) and _are_translations(below, len(cells))
 
 
 def _are_translations(rows: list[list[str]], width: int) -> bool:

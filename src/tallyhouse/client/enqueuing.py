@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tallyhouse import limits, values
 from tallyhouse.client.guesses import Guess
 from tallyhouse.client.items import Item, OnConflict
-from tallyhouse.client.versions import PROBES, RECHECK_S, find_for_good, lookup, on_trial, probe
+from tallyhouse.client.versions import PROBES, RECHECK_S, SAMPLE_KEYS, find_for_good, lookup, on_trial, probe
 from tallyhouse.client.window import Pair, item_of
 from tallyhouse.errors import Conflict, Overloaded, Unavailable
 from tallyhouse.model.job import UNDECIDED, JobInfo
@@ -63,8 +63,10 @@ class Enqueuer:
                     yield self._await_workers()
                 ahead.append(batch)
                 if self._model.is_chosen:
-                    yield self._look_up(keys or [item.key for item in batch], not keys)
-                if keys or not self._is_in_doubt or len(ahead) == AHEAD_BATCHES or monotonic() > ends:
+                    items = self._held if self._found.is_tied else batch
+                    yield self._look_up(keys or [item.key for item in items], not keys)
+                reads_on = self._is_in_doubt or (self._found.is_tied and len(self._held) < SAMPLE_KEYS)
+                if keys or not reads_on or len(ahead) == AHEAD_BATCHES or monotonic() > ends:
                     break
             is_guess = not keys and self._is_in_doubt
             guess = Guess(self._model.job, self._found.submitted)
@@ -163,7 +165,7 @@ class Enqueuer:
 
     @property
     def _is_in_doubt(self) -> bool:
-        """Whether further keys could change the choice."""
+        """Whether its keys so far are new, and further ones could change the choice."""
         found = self._found
         return found.submitted > 0 and len(found.served) != 1 and found.stored == UNDECIDED
 
