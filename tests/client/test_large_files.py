@@ -110,6 +110,11 @@ def test_damage_at_the_end_is_refused_before_anything_is_sent(both, name):
     assert isinstance(whole, str) and pieces == whole
 
 
+def test_a_long_check_says_so(both, capsys):
+    both("a.jsonl", LINES)
+    assert capsys.readouterr().err.count("Checking the whole file") == 1
+
+
 def test_a_table_that_ends_within_a_cell(both):
     assert all("not closed properly" in error for error in both("a.csv", table() + 'z,"cut'))
 

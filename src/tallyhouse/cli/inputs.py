@@ -31,6 +31,7 @@ from tallyhouse.wire.calls import FIRST_KEYS
 
 COLUMNS_SHOWN = 30
 WHOLE_BYTES = 2 << 20  # of a file that is read at once
+QUIET_PIECES = 16  # of a larger one, whose check takes a second or two
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -129,7 +130,9 @@ class LargeInputs:
         self._count, hashes, first = 0, array("q"), list[Record]()
         keying, spread = _Keying(file.format, key_field, input_field), _Spread()
         self.largest = list[Input]()
-        for piece in file.pieces():
+        for number, piece in enumerate(file.pieces()):
+            if number == QUIET_PIECES:
+                click.echo("Checking the whole file before any of it is sent.", err=True)
             first, inputs = first or piece, list(keying.inputs(piece))
             keys = [each.key for each in inputs]
             spread.add(keys[spread.wanted_after(self._count)])
