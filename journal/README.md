@@ -566,3 +566,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1003](bug-1003-refused-beside-idle-shards.md) | A periodic job was refused while other shards had room |
 | [1004](bug-1004-recover-waits-for-a-new-node.md) | `recover` refused because of a sound new node |
 | [1065](bug-1065-intervals-as-bytes.md) | Parquet intervals reached the handler as bytes |
+| [1040](bug-1040-held-up-save-undid-a-later-one.md) | A save that the network held up undid a later worker's |

@@ -1,16 +1,26 @@
-# Bug 813: untraced findings from a crowded host
+# Bug 813: stale states, early timeouts and a low count on a crowded host
 
 **Found by** an independent model tester's record at e11015c5, and a run of `many-slow-rounds.toml`. The host had three or four times as many runnable processes as cores.
 
-**How it showed.**
+`tools/record` repeated the first three on one core. Stale states needed a patience of 3 s, and a fleet killed, paused or drained every few seconds: 17 of 2,806 resumed tasks then had one.
 
-- Three tasks got a saved state that the record's checker called stale. Two of those were saved while a node was cut off or paused.
-- Two were told `handler_error` with no failure on record. One was 2.8 s into a timeout of 3 s.
-- The live count was 27 to 38 of 40 for a moment, after three of five full restarts.
-- Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `handler_error` came 2.5 s into a timeout of 3 s. | The timeout ran while the task waited for the event loop, a thread or a slot. | It counts from when the code begins. A task that waits a whole timeout still fails, and its error says that it never began. |
+| The same, after the handler had returned. | A late timer ran before the result that was already posted. | The result is taken first. |
+| Eight stale states followed one drain. | The node was cut off. It kept the saves, and the grace ended before it sent its workers away. | Once its tasks have stopped, a worker with unconfirmed notes that hears nothing for 0.25 s dials another node too. |
+| Five followed a node's pause. | The thawed gateway gave out seats that it was dealt before the freeze, with their states of then. | Such seats wait 1 s for the leader's later states, unless their deadline is within 5 s. |
+| The count was 12 of 24 after a full restart. | Workers had 1.5 s to dial, even while gateways were still starting. | That time is drawn out while a running node cannot take workers promptly, to 7.5 s at most. |
 
-Three later records had none of the first two.
+**What is left.**
 
-**Cause and fix.** Not traced, and no test shows them. `tools/record` repeats such a record.
+- One task was dealt again 1.1 s after its first worker's node was cut off, and lacked a save of that very moment. The manual allows that, and the checker does not.
+- Three began 1.0 to 1.1 s after a save by a worker that had just resumed, at the end of its patience. The checker takes a handler's start for the time of its deal, so they may have been dealt before that save. The record cannot tell.
+- A worker that is killed before it has left a cut-off node has its last saves only there.
+- Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced.
 
-**Cost.** None.
+**Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.
+
+**Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py`, `tests/seats/test_stale_saves.py` and `tests/liveness/test_restarts.py`.
+
+**Cost.** A task that waits and then hangs can hold its seat for two timeouts. After a gateway's freeze of over 1.5 s, its waiting seats start up to 1 s later. After an outage the count can be unknown for 6 s longer.

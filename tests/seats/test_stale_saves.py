@@ -62,7 +62,8 @@ def test_a_worker_that_comes_back_to_a_thawed_gateway_has_its_saves_kept():
     assert state(bench) == "last"
 
 
-def test_a_save_that_the_network_held_undoes_no_later_workers():
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_save_that_the_network_held_undoes_no_later_workers(has_election):
     bench, first = at_work()
     save(bench, first, "held")
     node, connection, held = first.node, first.connection, first.core.flush(bench.now)
@@ -76,10 +77,53 @@ def test_a_save_that_the_network_held_undoes_no_later_workers():
         bench.run(0.1)
     save(bench, second, "last")
     bench.run(0.4)
+    if has_election:
+        bench.elect()
     node.unread[connection] = held
     node.recover()
     bench.run(3)
     assert state(bench) == "last"
+
+
+def replaced_while_silent():
+    """Gives a save that the first worker made before its silence, and that has yet to arrive."""
+    bench, first = at_work()
+    bench.run(0.5)
+    save(bench, first, "held")
+    held = first.core.flush(bench.now)
+    first.freeze()
+    [second] = bench.hire("b", notes=True)
+    bench.run(6)
+    return bench, first, second, held
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("lead_s", [0, 0.1], ids=["at once", "behind a heartbeat"])
+@pytest.mark.parametrize("last", ["held", "the stand-in's"])
+def test_a_dead_workers_save_that_the_network_held_stands_only_if_it_is_the_last(last, lead_s, is_closed):
+    bench, first, second, held = replaced_while_silent()
+    if last != "held":
+        save(bench, second, last)
+    bench.run(0.5)
+    first.send(held[:10])
+    bench.run(lead_s)
+    first.send(held[10:])
+    if is_closed:
+        first.hang_up()
+    bench.run(5)
+    assert state(bench) == last
+
+
+def test_a_worker_that_wakes_on_its_old_connection_has_its_first_save_kept():
+    bench, first, second, _ = replaced_while_silent()
+    save(bench, second, "the stand-in's")
+    bench.run(0.5)
+    second.hang_up()
+    first.frozen = False
+    save(bench, first, "last")
+    bench.run(0.95)
+    assert state(bench) == "last"
+    assert not first.core.notes and not first.core.notes.refusals
 
 
 def test_700_large_saves_reach_the_gateway_in_a_third_of_a_second_though_none_is_synced():
@@ -115,3 +159,27 @@ def test_a_gateway_does_not_rest_after_a_full_read(size, rests):
     gateway = bench.nodes["a"].gateway
     gateway.receive(Spans.of([(worker.connection, worker.core.flush(bench.now, True)[:size])]), bench.now)
     assert (gateway.next_step(bench.now) != bench.now) == rests
+
+
+@pytest.mark.parametrize("count", [1, 4], ids=["one round", "a bundle"])
+def test_a_thawed_gateway_gives_out_no_seat_as_it_was_before_the_freeze(count):
+    bench = Bench(fanout=1, deadline=600, attempts=5)
+    [first] = bench.hire("a", notes=True)
+    bench.run(0.5)
+    bench.nodes["a"].freeze()
+    bench.submit(count)
+    first.hang_up()
+    first.connect("b")
+    bench.run(8)
+    assert len(first.tasks) == count
+    for task in first.tasks:
+        save(bench, first, "last", task)
+    bench.run(2)
+    [second] = bench.hire("a", notes=True)
+    bench.nodes["a"].recover()
+    bench.nodes["a"].lag()
+    bench.run(0.5)
+    bench.nodes["a"].recover()
+    first.hang_up()
+    bench.run(8)
+    assert [task.saved for task in second.tasks] == ["last"] * count

@@ -5,6 +5,7 @@ import json
 import queue
 import sys
 import time
+from contextlib import closing
 
 import pytest
 from msgspec.msgpack import decode
@@ -13,7 +14,7 @@ from tallyhouse import values
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tests.worker.hosts import script, serving
-from tests.worker.scripted import pack, tasks
+from tests.worker.scripted import Gateway, pack, tasks, welcome
 from tests.worker.test_worker import worker_of
 
 WELCOME = frame(wire.WELCOME, pack(wire.Welcome(identity=b"me", worker=1, node="a", nodes={}, notes=True)))
@@ -116,3 +117,23 @@ def test_a_bad_amount_raises_and_the_others_count(gateway):
         note = decode(found[wire.NOTE], type=wire.Note)
         gateway.send(frame(wire.NOTED, pack([(note.serial, "")])))
     assert note.spent == {"tokens": 90} and b"'usd' in the spend must be a number" in found[wire.ERROR]
+
+
+def test_a_drain_takes_its_last_notes_to_another_node_if_its_own_confirms_none(gateway):
+    began = queue.Queue()
+
+    async def handler(task):
+        try:
+            began.put(task)
+            await asyncio.sleep(99)
+        finally:
+            task.spend(tokens=5), task.save("last")
+
+    with serving(worker_of(gateway, handler)) as [served], closing(Gateway()) as other:
+        nodes = {"a": gateway.address, "b": other.address}
+        gateway.accept(welcome(nodes, notes=True))
+        gateway.send(tasks(1, **LONG))
+        began.get(timeout=10)
+        served.get_loop().call_soon_threadsafe(served.cancel)
+        other.accept(welcome(nodes, notes=True))
+        assert notes_before(other, wire.RELEASED) == ("last", 5)

@@ -1,11 +1,17 @@
 """A hung call loses its seat however it hangs, and no save or spend is dropped in silence."""
 
+import time
+
 import pytest
 
+from tallyhouse import values
 from tallyhouse.wire import worker as wire
 from tests.worker.hosts import script
 from tests.worker.scripted import tasks
 
+LONG = {"remaining_ms": 90_000, "expires_ms": 90_000}
+RAN = b"The task ran past the job's task_timeout of 0.2 s."
+NEVER_BEGAN = b"The task never began, as other code held its worker for the job's task_timeout of 0.2 s."
 HANGS = {
     "plain": "worker.handler('h')(lambda task: time.sleep(99))",
     "async": "@worker.handler('h')\nasync def h(task): await asyncio.sleep(99)",
@@ -24,9 +30,51 @@ def test_a_hung_call_times_out_and_so_does_a_task_that_waits_for_its_slot(gatewa
         gateway.accept()
         gateway.send(tasks(1, 2, remaining_ms=90_000, expires_ms=90_000, extra=wire.Extra(timeout_ms=200)))
         rows = sorted([gateway.row(), gateway.row()])
-    assert rows == [
-        (each, wire.ERROR, b"The task ran past the job's task_timeout of 0.2 s.") for each in (1, 2)
-    ]
+    assert [row[:2] for row in rows] == [(1, wire.ERROR), (2, wire.ERROR)]
+    assert {row[2] for row in rows} <= {RAN, NEVER_BEGAN}  # the first may free its slot just in time
+
+
+def test_a_task_that_never_began_is_not_said_to_have_run(gateway, profile):
+    with script(profile, HANGS["plain"], "slots=1"):
+        gateway.accept()
+        gateway.send(tasks(1, **LONG) + tasks(2, **LONG, extra=wire.Extra(timeout_ms=200)))
+        assert gateway.row() == (2, wire.ERROR, NEVER_BEGAN)
+
+
+def test_a_result_in_time_stands_though_the_workers_own_thread_is_late(gateway, profile):
+    body = """
+        import threading
+        from tallyhouse.worker.hub import Hub
+        @worker.handler("h")
+        async def grade(task):
+            with Hub.shared() as hub:
+                is_stalled = threading.Event()
+                hub.io.post(lambda: is_stalled.set() or time.sleep(2.5))
+                return int(is_stalled.wait())
+    """
+    with script(profile, body):
+        gateway.accept()
+        gateway.send(tasks(1, **LONG, extra=wire.Extra(timeout_ms=2000)))
+        assert gateway.row() == (1, values.INT, 1)
+
+
+BLOCKS = "time.sleep(1 if task.round == 1 else 99)"
+WAITS = {
+    "for the event loop": (f"@worker.handler('h')\nasync def h(task): {BLOCKS}", "slots=2"),
+    "for a thread's slot": (f"worker.handler('h')(lambda task: {BLOCKS})", "slots=1"),
+    "for a process's slot": (f"worker.handler('h', isolate=True)(lambda task: {BLOCKS})", "slots=1"),
+}
+
+
+@pytest.mark.parametrize("what", WAITS)
+def test_a_task_that_had_to_wait_still_has_all_of_its_timeout(gateway, profile, what):
+    with script(profile, *WAITS[what]):
+        gateway.accept()
+        began = time.monotonic()
+        gateway.send(tasks(1, **LONG) + tasks(2, **LONG, extra=wire.Extra(timeout_ms=3000)))
+        assert gateway.row()[0] == 1
+        assert gateway.row() == (2, wire.ERROR, b"The task ran past the job's task_timeout of 3 s.")
+        assert time.monotonic() - began >= 4
 
 
 @pytest.mark.parametrize("isolate", [False, True])

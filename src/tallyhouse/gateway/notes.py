@@ -3,12 +3,16 @@
 Only a seat's latest save, and a worker's latest totals for a job, wait here. They wait through a failover,
 and outlive their worker. A bounded part is on its way at a time, so that no flood of them delays a result.
 A lone note goes at once. A stream of them goes in batches, or it would keep an entry in flight at all times.
+
+A save that comes just after its worker's silence is **doubted**: it may have been held up, from a worker that
+has died since. It cannot undo a later attempt's save until its worker shows that it still runs.
 """
 
 import math
 from collections import defaultdict, deque
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain
+from typing import NamedTuple
 
 from msgspec.msgpack import Decoder, encode
 from msgspec.structs import replace
@@ -17,11 +21,11 @@ from tallyhouse import limits
 from tallyhouse.errors import Invalid, ProtocolError
 from tallyhouse.gateway.epochs import Epochs
 from tallyhouse.gateway.outbox import Outbox
-from tallyhouse.gateway.presence.leases import NO_LEASE
+from tallyhouse.gateway.presence.leases import NO_LEASE, Leases
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating.assignments import SeatAssignments
 from tallyhouse.model.clock import ShardClock
-from tallyhouse.model.notes import checked_amounts
+from tallyhouse.model.notes import SUPERSEDED, checked_amounts
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import decode, frame
 from tallyhouse.wire.mesh import SeatNote, job_of, round_key
@@ -37,15 +41,26 @@ SPEND_S = ACCOUNT_S - 120  # after which the shard might have counted a copy of 
 _note = Decoder(Note)
 
 Subject = tuple[int, int, int]  # a worker, and its round and seat, or else its job and -1
-Kept = tuple[SeatNote, int, int, float]  # with its epoch's tag, its size, and when it came
+
+
+class Kept(NamedTuple):
+    note: SeatNote
+    tag: int  # of its epoch
+    size: int
+    came: float
+    is_doubted: bool
 
 
 class NoteQueue:
-    def __init__(self, roster: Roster, outbox: Outbox, epochs: Epochs, assignments: SeatAssignments) -> None:
+    def __init__(
+        self, roster: Roster, leases: Leases, outbox: Outbox, epochs: Epochs, assignments: SeatAssignments
+    ) -> None:
         self.busy = False  # it has some to send now
         self._roster, self._outbox, self._epochs, self._assignments = roster, outbox, epochs, assignments
+        self._leases = leases
         self._waiting: dict[int, dict[Subject, Kept]] = {}  # by job, in turn
         self._sent: deque[Kept] = deque()
+        self._doubted: list[Kept] = []  # that the leader has refused
         self._waiting_bytes: dict[int, int] = defaultdict(int)  # by job
         self._sent_bytes = 0
         self._gather_until = -math.inf
@@ -66,12 +81,17 @@ class NoteQueue:
             else:
                 size = len(blobs[index]) + NOTE_BYTES
                 if self._has_room(job_of(key), size):
-                    self._note_hold(new := SeatNote(key, seat, attempt, worker, note))
-                    self._keep((new, tag, size, self._roster.backlog.date(worker, now)))
+                    new, came = (
+                        SeatNote(key, seat, attempt, worker, note),
+                        self._roster.backlog.date(worker, now),
+                    )
+                    self._keep(self._vouched(Kept(new, tag, size, came, is_doubted=True)))
         _tell(self._roster, self._outbox, refused, now)
         self._review()
 
     def upkeep(self, now: float) -> None:
+        if self._doubted:
+            self._review_doubts()
         if -math.inf < self._gather_until <= now:
             self._stop_gathering()
 
@@ -86,7 +106,7 @@ class NoteQueue:
         while self._waiting and self._sent_bytes < WINDOW_BYTES:
             job = next(iter(self._waiting))
             theirs = self._waiting.pop(job)
-            note, tag, size, came = kept = theirs.pop(next(iter(theirs)))
+            note, tag, size, came, _ = kept = self._vouched(theirs.pop(next(iter(theirs))))
             self._waiting_bytes[job] -= size
             if theirs:
                 self._waiting[job] = theirs
@@ -94,7 +114,6 @@ class NoteQueue:
                 del self._waiting_bytes[job]
             if note.note.spent and came < now - SPEND_S:
                 continue
-            self._note_hold(note)
             note.at = clock.read(came)
             self._sent.append(kept)
             self._sent_bytes += size
@@ -119,17 +138,16 @@ class NoteQueue:
 
     def settle(self, refusals: list[str], now: float) -> None:
         """The leader's answers to the oldest that were sent, each empty unless it was refused."""
-        answered = list(islice(self._sent, len(refusals)))
-        for _ in answered:
-            self._sent_bytes -= self._sent.popleft()[2]
+        answers = []
+        for why in refusals:
+            kept = self._sent.popleft()
+            self._sent_bytes -= kept.size
+            if kept.is_doubted and why == SUPERSEDED:
+                self._doubted.append(kept)
+            else:
+                answers.append((kept.note.worker, kept.note.note.serial, why))
         self._has_news = self._has_told_of_some
-        pairs = zip(answered, refusals, strict=True)
-        _tell(
-            self._roster,
-            self._outbox,
-            [(each.worker, each.note.serial, why) for (each, *_), why in pairs],
-            now,
-        )
+        _tell(self._roster, self._outbox, answers, now)
         self._review()
 
     def restart(self) -> None:
@@ -139,8 +157,26 @@ class NoteQueue:
         self._sent_bytes = 0
         self._stop_gathering()
 
-    def _note_hold(self, each: SeatNote) -> None:
+    def _review_doubts(self) -> None:
+        """A worker that has left sends its save again elsewhere, if it lives."""
+        doubted, self._doubted = self._doubted, []
+        for kept in map(self._vouched, doubted):
+            if not kept.is_doubted:
+                self._keep(kept)
+            elif kept.note.worker in self._roster.connection_of:
+                self._doubted.append(kept)
+        self._review()
+
+    def _vouched(self, kept: Kept) -> Kept:
         """Both as it comes and as it goes, since it may be read just ahead of its worker's inventory."""
+        if kept.is_doubted:
+            connection = self._roster.connection_of.get(kept.note.worker)
+            if not connection or self._leases.may_be_held_up(connection):
+                return kept
+        self._note_hold(kept.note)
+        return kept._replace(is_doubted=False)
+
+    def _note_hold(self, each: SeatNote) -> None:
         if each.note.save is None or each.is_held:
             return
         if self._assignments.joining_since < math.inf:
@@ -156,13 +192,13 @@ class NoteQueue:
         return sum(self._waiting_bytes.values()) + own + 2 * size <= WAITING_BYTES
 
     def _keep(self, kept: Kept) -> None:
-        new, job = kept[0], job_of(kept[0].key)
+        new, job = kept.note, job_of(kept.note.key)
         subject = (new.worker, job, -1) if new.note.save is None else (new.worker, new.key, new.seat)
         theirs = self._waiting.setdefault(job, {})
         old = theirs.get(subject)
-        if old is None or old[0].note.serial < new.note.serial:
+        if old is None or old.note.note.serial < new.note.serial:
             theirs[subject] = kept
-            self._waiting_bytes[job] += kept[2] - (old[2] if old else 0)
+            self._waiting_bytes[job] += kept.size - (old.size if old else 0)
 
     def _stop_gathering(self) -> None:
         self._gather_until = -math.inf

@@ -11,6 +11,7 @@ Amounts = dict[str, int | float]
 Meta = dict[str, str]
 
 MOST_AMOUNT = 2**63 - 1  # a whole total past this goes on as a float
+SUPERSEDED = "another worker has had its seat, and has saved since"  # why a save is refused
 NO_SLOT = b"The task is waiting for a slot."  # a RETRYING row with this text tells of no new error
 
 

@@ -350,6 +350,7 @@ class Children:
             raise Invalid(f"{self.program.name} cannot start: {failure}")
 
     def start(self, task: Task, finish: Finish) -> None:
+        task.begin()
         (self.idle.pop() if self.idle else self.new_child()).give(task, finish)
         if self.program.is_loaded_ahead and not self.idle and not self.draining:
             self._new_spare()

@@ -3,6 +3,9 @@
 A seat's next worker is dealt whatever state the shard has by then. So a seat is handed back only once its
 task's code has stopped and its last save is confirmed, or else when the time is up. A thread that never
 looks for its cancel has no clean-up to wait for.
+
+A node that is frozen or cut off would keep the last notes from the shard, and the grace may end before the
+worker would notice. So if all has stopped and its node says nothing, it takes them to another node too.
 """
 
 import asyncio
@@ -19,6 +22,7 @@ from tallyhouse.worker.task import Task
 POLL_S = 0.05  # also the time that tasks on their way have to arrive and be released
 LAST_POLL_S = 0.01
 LEAST_S = 0.4  # for last saves and spend, even with no grace
+QUIET_S = 0.25  # of its node, with notes unconfirmed. It allows as long to reach another.
 DOUBTFUL_S = 1.0  # for what may never come: the end of a thread, or a connection
 
 
@@ -31,7 +35,10 @@ class Drain:
         runners: Runners,
         ended: Callable[[list[Task]], None],
         changed: Callable[[], None],
+        move: Callable[[], None],
     ) -> None:
+        self.stirred_at = -inf  # when some task's code last ran. The owner sets it as its node is heard.
+        self._move, self._has_moved = move, False
         self._hub, self._core, self._slots, self._runners = hub, core, slots, runners
         self._ended = ended  # stops tasks that the core has dropped
         self._changed = changed  # called when the core may have more to send
@@ -58,7 +65,7 @@ class Drain:
 
         An async handler that was cancelled before the drain may also be cleaning up.
         """
-        stopped_at = monotonic()
+        stopped_at = self.stirred_at = monotonic()
         end_at = max(self._end_at, stopped_at + LEAST_S)
         for runner in self._runners.values():
             runner.dismiss(end_at - stopped_at)
@@ -69,10 +76,27 @@ class Drain:
                 stopped_at = now
             elif not (self._parting or is_owed or self._core.tasks) or now > stopped_at + DOUBTFUL_S:
                 break
+            if now < end_at - QUIET_S:
+                self._move_if_unanswered(now)
             await asyncio.sleep(LAST_POLL_S)
         if self._owes_notes:
             name = self._core.hello.name
             self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
+
+    def _move_if_unanswered(self, now: float) -> None:
+        if any(map(self._is_cleaning_up, self._parting)):
+            self.stirred_at = now
+        elif (
+            self._owes_notes
+            and self._core.welcome
+            and now > self.stirred_at + QUIET_S
+            and not self._has_moved
+        ):
+            self._has_moved = True
+            self._move()
+
+    def _is_cleaning_up(self, task: Task) -> bool:
+        return self._slots.is_running(task) and not task.is_deaf
 
     @property
     def _owes_notes(self) -> bool:
@@ -80,8 +104,7 @@ class Drain:
 
     def _is_settled(self, task: Task) -> bool:
         notes = self._core.notes if self._owes_notes else None
-        is_cleaning_up = self._slots.is_running(task) and not task.is_deaf
-        return not (is_cleaning_up or (notes and notes.has_save(task.ticket)))
+        return not (self._is_cleaning_up(task) or (notes and notes.has_save(task.ticket)))
 
     def _give_up(self, tasks: list[Task]) -> None:
         for task in tasks:

@@ -74,6 +74,7 @@ class Coroutines:
     async def _run(self, task: Task, calls: ThreadCalls) -> Result:
         thread_calls.set(calls)
         current_task.set(task)
+        task.begin()
         return await call_async(self._handler, task)
 
     def _returned(
@@ -153,6 +154,7 @@ class Threads:
                 result = INTERRUPTED
             else:
                 task.is_deaf = True
+                task.begin()
                 result = call_plain(self._handler, partial(self._wait, task, calls), task)
             self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)

@@ -74,6 +74,7 @@ class Session:
         self._core = WorkerCore(hello, self._welcomed)
         self._slots = Slots(self._loop, self._core, runners, host, self._follow, self._complain)
         self._transport: asyncio.Transport | None = None
+        self._left_open: asyncio.Transport | None = None  # see `_move`
         self._tray: Tray | None = None
         self._connection = Connection(self._receive)
         self._timer: asyncio.Handle | None = None
@@ -81,7 +82,7 @@ class Session:
         self._checked_at = -inf
         self._leaving = asyncio.Event()
         self._left = False
-        self._drain = Drain(hub, self._core, self._slots, runners, self._ended, self._follow)
+        self._drain = Drain(hub, self._core, self._slots, runners, self._ended, self._follow, self._move)
         self._complained_at: dict[object, float] = {}
 
     async def run(self) -> None:
@@ -99,6 +100,8 @@ class Session:
         finally:
             connecting.cancel()
             returning.cancel()
+            if self._left_open:
+                self._left_open.abort()
             self._hub.members.discard(self)
             self._host.listener = None
 
@@ -134,6 +137,15 @@ class Session:
             self._transport = None
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._connection.closed.wait(), CLOSE_S)
+
+    def _move(self) -> None:
+        """Dial another node. This connection stays open, since a slow node may yet read its last notes."""
+        transport, welcome = self._transport, self._core.welcome
+        if transport and not transport.is_closing() and welcome and len(welcome.nodes) > 1:
+            self._write(transport, self._core.flush(monotonic(), is_last=True))
+            transport.pause_reading()
+            self._left_open, self._transport, self._core.hangup = transport, None, Moved([])
+            self._connection.closed.set()
 
     def _take_note(self, note: TaskNote) -> None:
         self._core.note(note, monotonic())
@@ -212,7 +224,8 @@ class Session:
             await self._connection.closed.wait()
         finally:
             self._transport = self._tray = None
-            transport.abort()
+            if transport is not self._left_open:
+                transport.abort()
         return self._core.disconnect()
 
     async def _open(self, dial: Dial, on_data: Callable[[bytes], None]) -> Opened:
@@ -246,7 +259,8 @@ class Session:
     def _receive(self, data: bytes) -> None:
         if self._transport is None:
             return
-        started, ended = self._core.receive(data, monotonic())
+        now = self._drain.stirred_at = monotonic()
+        started, ended = self._core.receive(data, now)
         for task in started:
             self._slots.add(task)
         if ended:

@@ -9,6 +9,7 @@ A task that waits to run again after a `Retry` has no slot meanwhile. All of thi
 import asyncio
 import random
 from collections.abc import Callable, Container
+from math import inf
 from time import monotonic
 
 from tallyhouse.model.notes import NO_SLOT
@@ -58,7 +59,7 @@ class Slots:
         self._reserved: set[Task] = set()  # that have a slot, and wait for that time
         self._retries: dict[Task, int] = {}  # how many each has had
         self._timers: dict[Task, asyncio.TimerHandle] = {}  # of tasks that are to start later
-        self._timeouts: dict[Task, asyncio.TimerHandle] = {}
+        self._timeouts: dict[Task, asyncio.Handle] = {}
 
     def add(self, task: Task) -> None:
         if task.outcome:  # one read can both bring a task and cancel it
@@ -105,8 +106,8 @@ class Slots:
         self._reserved.discard(task)
         self._core.wake(task)
         if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
-            limit_s = task.offer.extra.timeout_ms / 1000  # from now, since a hung call may have its slot
-            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s, monotonic())
+            limit_s = task.offer.extra.timeout_ms / 1000
+            self._timeouts[task] = self._loop.call_later(limit_s, self._check_time, task, limit_s)
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
@@ -130,12 +131,21 @@ class Slots:
         gap_s = max(CROWDED_S, (now - since) / 4)
         self._timers[task] = self._loop.call_later(gap_s, self._ask_to_move, task, since)
 
-    def _time_out(self, task: Task, limit_s: float, began: float) -> None:
-        if task.loading_s and (left_s := began + task.loading_s + limit_s - monotonic()) > 0:
-            self._timeouts[task] = self._loop.call_later(left_s, self._time_out, task, limit_s, began)
+    def _check_time(self, task: Task, limit_s: float) -> None:
+        """A result that another thread has posted comes first, in case it is this thread that is late."""
+        self._timeouts[task] = self._loop.call_soon(self._time_out, task, limit_s)
+
+    def _time_out(self, task: Task, limit_s: float) -> None:
+        """A task has its whole limit once it begins. It waits no longer than that behind a hung call."""
+        if task.began == inf:
+            what = "never began, as other code held its worker for"
+        elif (left_s := task.began + task.loading_s + limit_s - monotonic()) > 0:
+            self._timeouts[task] = self._loop.call_later(left_s, self._check_time, task, limit_s)
             return
+        else:
+            what = "ran past"
         task.is_timed_out = True
-        self._answer(task, of_text(ERROR, f"The task ran past the job's task_timeout of {limit_s:g} s."))
+        self._answer(task, of_text(ERROR, f"The task {what} the job's task_timeout of {limit_s:g} s."))
         self.stop(task)
 
     def _forget(self, task: Task) -> None:

@@ -100,6 +100,7 @@ class Task(Struct, gc=False, eq=False):
     state: bytes | None = None  # the last that it has saved on this worker
     is_timed_out: bool = False
     is_deaf: bool = False  # it is on a thread, and has yet to look at `cancelled`
+    began: float = math.inf  # when its code first ran, or it was first given to a process
     loading_s: float = 0.0  # for which it has waited for processes to load, which is not its own time
 
     @property
@@ -108,6 +109,9 @@ class Task(Struct, gc=False, eq=False):
         if self._input is _UNDECODED:
             self._input = values.decode(self.offer.input)
         return self._input
+
+    def begin(self) -> None:
+        self.began = min(self.began, time.monotonic())
 
     def forget_input(self) -> None:
         """Have it decoded afresh, so that a second run does not see what the first did to it."""

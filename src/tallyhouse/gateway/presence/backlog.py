@@ -28,5 +28,9 @@ class Backlog:
             self.workers.clear()
         self._looked_at = now
 
+    def is_outdated(self, dealt_at: float, now: float) -> bool:
+        """Whether what a leader said then may have been overtaken by news that has yet to come."""
+        return dealt_at < self._thawed_at and now < self._thawed_at + READ_S
+
     def date(self, worker: int, now: float) -> float:
         return self._frozen_at if worker in self.workers else now

@@ -30,6 +30,7 @@ from tallyhouse.wire.columns import Column
 
 CONNECTION_BITS = 16  # a lease's number is a serial, and then the number of its connection
 NO_LEASE = 0
+BURST_S = 0.4  # in which bytes that were held up arrive. Only a worker that runs is heard after that.
 KEPT_S = LONGEST_GRACE_S + GATEWAY_SILENT_S  # of a closing. A leader that has not heard by then has lost us.
 
 Leased = TypeVar("Leased", int, Column)
@@ -96,6 +97,7 @@ class Leases:
         self._roster = roster
         self._serial = 0
         self._came_back = column("came_back")  # when each last did; infinite while it is silent
+        self._heard_again_at = np.zeros(len(roster.worker))  # on this connection, after a silence or a lag
         self._just_closed: list[_Party] = []
         self._forget_at: deque[tuple[float, list[int]]] = deque()  # the closings of these leases
         # Until when each is counted in `absent`.
@@ -123,6 +125,7 @@ class Leases:
         self.of_connection[connections] = self._serial << CONNECTION_BITS | connections
         self.reached_at[connections] = self._roster.detector.heard[connections]
         self._came_back[connections] = self._roster.returned_at[connections]
+        self._heard_again_at[connections] = -math.inf
 
     def close(self, connections: Column, cause: Cause, since: float = math.inf) -> None:
         """Call it while they are still on the roster. `since` is when their relay was lost, if it was."""
@@ -166,6 +169,7 @@ class Leases:
         )
         self.silent_since = max(self.silent_since, stalled_until, silent_since)
         self.revived_at = max(self.revived_at, revived_at)
+        self._note_gaps(were_live - are_live, are_live - were_live, now)
         self._forget_closings(now)
         closed, in_grace = self._date_closings(now)
         missed_anew, self._missed_anew = self._missed_anew, set()
@@ -174,6 +178,10 @@ class Leases:
         lost = (were_live - are_live | closed | draining) - in_grace
         regained = are_live - were_live | missed_anew
         return Changes(regained, lost, were_live | are_live | regained | closed)
+
+    def may_be_held_up(self, connection: int) -> bool:
+        """Whether what is read from it may be old, and its worker dead: a network or relay has held it."""
+        return bool(self._roster.detector.heard[connection] < self._heard_again_at[connection] + BURST_S)
 
     def is_open(self, leases: Column) -> Column:
         """Which of them belong to a connection that is still open."""
@@ -205,6 +213,13 @@ class Leases:
 
     def has_any_in_transit(self, now: float) -> bool:
         return any(mover.due >= now for mover in self.movers(now))
+
+    def _note_gaps(self, lost: set[int], regained: set[int], now: float) -> None:
+        for connection in map(connections_of, lost):
+            if self.of_connection[connection] in lost:
+                self._heard_again_at[connection] = math.inf
+        for connection in map(connections_of, regained):
+            self._heard_again_at[connection] = min(self._heard_again_at[connection], now)
 
     def _cause(self, party: _Party, now: float) -> Cause:
         cause = party.closing.cause

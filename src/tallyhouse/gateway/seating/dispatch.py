@@ -31,7 +31,7 @@ from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
 from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
-from tallyhouse.timers import ANSWER_S
+from tallyhouse.timers import ANSWER_S, LONGEST_GRACE_S
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
@@ -69,6 +69,7 @@ class Dispatch:
         self._shares = FairShares()
         self._unserved: dict[Assignment, _Charge] = {}
         self._arrived: list[Assignment] = []  # not yet tried
+        self._set_aside: list[Assignment] = []  # see `_await_news`
         self._queue: list[Assignment] = []  # tried, and still waiting; in order of rank
         self._tried = np.zeros(len(roster.worker), bool)  # free workers that no round in the queue can use
         self._bench_reviews = 0  # that `_tried` takes account of
@@ -113,6 +114,8 @@ class Dispatch:
 
     def run(self, backlogged: Sequence[int], now: float) -> None:
         """A worker whose connection has a backlog is given nothing until that has been sent."""
+        if self._set_aside or self._roster.backlog.is_outdated(-math.inf, now):
+            self._await_news(now)
         if self._last_return < self._roster.last_return:
             self._last_return = self._roster.last_return
             if any(round_.waiting for round_ in self._queue):
@@ -166,6 +169,19 @@ class Dispatch:
         """A returner may have answered a round that waits here. It pauses, unless one is short of time."""
         if all(round_.due > now + ANSWER_S for round_ in self._unserved):
             self._available &= self._roster.returned_at[: self._roster.top] <= now - INTRODUCTION_S
+
+    def _await_news(self, now: float) -> None:
+        """After a freeze, seats that have time wait for the states that others have saved for them since."""
+        is_outdated, unhurried = self._roster.backlog.is_outdated, now + LONGEST_GRACE_S + ANSWER_S
+        arrived = self._set_aside + self._arrived
+        self._set_aside = [
+            each
+            for each in self._queue + arrived
+            if each.terms and each.due > unhurried and is_outdated(each.zero + each.terms.start, now)
+        ]
+        aside = set(self._set_aside)
+        self._arrived = [each for each in arrived if each not in aside]
+        self._queue = [each for each in self._queue if each not in aside]
 
     def _charge(self, round_: Assignment, seats: int) -> Rank:
         terms = _terms(round_)

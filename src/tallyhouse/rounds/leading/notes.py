@@ -4,12 +4,13 @@ import math
 from collections import Counter, deque
 
 from tallyhouse import limits
+from tallyhouse.model.notes import SUPERSEDED
 from tallyhouse.model.teams import fits
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.notes import saved_by, states_of, supersedes
+from tallyhouse.rounds.replicated.notes import is_outdated, saved_by, states_of, supersedes
 from tallyhouse.rounds.replicated.state import Round, Saved
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
@@ -18,7 +19,6 @@ from tallyhouse.wire.mesh import FillSeats, RoundSeats, SeatNote, job_of
 ENTRY_BYTES = 512 << 10
 NOTE_BYTES = 256  # that each counts as, besides its state
 RECOUNT_S = 0.5
-KEPT_SERIALS = 1024  # before those of closed rounds are dropped
 DEALT_BYTES = 4 * limits.MIB  # of saved states, with one entry
 
 Answers = list[tuple[Session, str]]  # for each note in order: why it was refused, or ""
@@ -32,8 +32,6 @@ class Notes:
         self._of_teams: Counter[str] = Counter()  # likewise
         self._total, self._counted_at = 0, -math.inf
         self._taken: dict[tuple[int, int], Saved] = {}  # for the entry being made, by round and seat
-        self._replaced: dict[tuple[int, int, int], int] = {}  # serials, by round, seat and earlier worker
-        self._tidy_at = KEPT_SERIALS
 
     def take(self, entry: Entry) -> tuple[Answers, int]:
         """With their bytes."""
@@ -55,14 +53,10 @@ class Notes:
         elif each.note.save is not None and job and round_:
             old = self._taken.get((each.key, each.seat)) or (round_.asked.saved or {}).get(each.seat)
             each.at = min(each.at or 0.0, entry.clock)
-            if each.note.serial <= self._replaced.get((each.key, each.seat, each.worker), -1):
-                return ""  # it was held up on a connection that its worker had left
-            if old and not supersedes(each, old):
-                return (
-                    ""
-                    if old.worker == each.worker
-                    else "another worker has had its seat, and has saved since"
-                )
+            if old and is_outdated(each, old):
+                return ""
+            if not supersedes(each, old):
+                return SUPERSEDED
             more = len(each.note.save) - (len(old.state) if old else -NOTE_BYTES)
             if more > 0 and not self._has_room(job.id, more, entry.clock):
                 return (
@@ -71,16 +65,8 @@ class Notes:
                     f"and {limits.SHARD_STATE_BYTES:,}"
                 )
             entry.notes.append(each)
-            self._taken[each.key, each.seat] = saved_by(each)
-            if old and old.worker != each.worker:
-                self._note_replaced(each, old)
+            self._taken[each.key, each.seat] = saved_by(each, old)
         return ""
-
-    def _note_replaced(self, new: SeatNote, old: Saved) -> None:
-        if len(self._replaced) >= self._tidy_at:
-            self._replaced = {of: last for of, last in self._replaced.items() if of[0] in self._machine.open}
-            self._tidy_at = KEPT_SERIALS + 2 * len(self._replaced)
-        self._replaced[new.key, new.seat, old.worker] = old.serial
 
     def _has_room(self, job: int, more: int, clock: float) -> bool:
         """If so, it is taken."""

@@ -149,7 +149,7 @@ class Machine:
         for key, seats in entry.seats.items():
             self._log_seats(self.open[key], seats)
         if entry.notes:
-            notes.record(self, entry.notes)
+            notes.record(self, entry)
         if self.trailed and entry.format > 4:
             trails.record(self.trailed, entry)
         for key in entry.widened:

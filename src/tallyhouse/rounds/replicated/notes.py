@@ -23,9 +23,9 @@ if TYPE_CHECKING:
     from tallyhouse.rounds.replicated.machine import Machine
 
 
-def record(machine: "Machine", notes: list[SeatNote]) -> None:
+def record(machine: "Machine", entry: Entry) -> None:
     saves: dict[int, list[SeatNote]] = defaultdict(list)
-    for each in notes:
+    for each in entry.notes:
         if each.note.save is not None and each.key in machine.open:
             saves[each.key].append(each)
         elif each.note.spent and (job := machine.jobs.get(job_of(each.key))):
@@ -35,8 +35,8 @@ def record(machine: "Machine", notes: list[SeatNote]) -> None:
         round_ = machine.open[key]
         states = dict(round_.asked.saved or {})  # a snapshot may be reading the last
         for each in some:
-            if supersedes(each, states.get(each.seat)):
-                states[each.seat] = saved_by(each)
+            if supersedes(each, old := states.get(each.seat)):
+                states[each.seat] = saved_by(each, old if entry.format > 8 else None)
         round_.asked = replace(round_.asked, saved=states)
 
 
@@ -61,9 +61,19 @@ def states_of(round_: Round) -> dict[int, Saved]:
     return {seat: each for seat, each in states.items() if each.made_by in own}
 
 
-def saved_by(each: SeatNote) -> Saved:
-    at = -math.inf if each.at is None else each.at
-    return Saved(each.note.save or b"", each.attempt, each.worker, each.note.serial, at)
+def saved_by(new: SeatNote, old: Saved | None) -> Saved:
+    at = -math.inf if new.at is None else new.at
+    replaced = tuple(each for each in _savers(old) if each[0] != new.worker) if old else ()
+    return Saved(new.note.save or b"", new.attempt, new.worker, new.note.serial, at, replaced=replaced)
+
+
+def is_outdated(new: SeatNote, old: Saved) -> bool:
+    """Whether the seat has had this save, or a later one of its worker's, as by another connection."""
+    return any(worker == new.worker and serial >= new.note.serial for worker, serial in _savers(old))
+
+
+def _savers(saved: Saved) -> tuple[tuple[int, int], ...]:
+    return *saved.replaced, (saved.worker, saved.serial)
 
 
 def supersedes(new: SeatNote, old: Saved | None) -> bool:
@@ -73,12 +83,12 @@ def supersedes(new: SeatNote, old: Saved | None) -> bool:
     """
     if old is None:
         return True
-    is_later = new.worker != old.worker or new.note.serial > old.serial
+    is_later = not is_outdated(new, old)
     if new.at is None:
         return is_later if new.attempt == old.attempt else new.attempt > old.attempt
     if new.worker == old.worker:
         return is_later
-    return new.at >= old.at and (new.is_held or new.attempt >= old.attempt)
+    return is_later and new.at >= old.at and (new.is_held or new.attempt >= old.attempt)
 
 
 def spent_after(job: Job, notes: list[SeatNote]) -> Amounts:

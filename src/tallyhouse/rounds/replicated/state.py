@@ -44,6 +44,7 @@ class Saved(Struct, array_like=True, gc=False):
     serial: int = 0
     at: float = -math.inf
     made_by: bytes = b""  # if it was restored: the `workers_of` its round then
+    replaced: tuple[tuple[int, int], ...] = ()  # the seat's other savers, each with its last serial
 
 
 class Account(Struct, array_like=True, gc=False):
