@@ -20,6 +20,7 @@
 - Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced.
 
 **Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.
+The count also waited for any gateway that called itself starved, and a record found it unknown long after all workers were back.
 
 **Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py`, `tests/seats/test_stale_saves.py` and `tests/liveness/test_restarts.py`.
 

@@ -46,7 +46,6 @@ def test_a_new_cluster_awaits_nobody(start):
 SLOW = {
     "has yet to start": {B: census([4])},
     "is still shut": {A: census([], is_shut=True), B: census([4])},
-    "is starved": {A: census([], is_starved=True), B: census([4])},
     "keeps a caller waiting": {A: census([], joining_s=0.5), B: census([4])},
 }
 

@@ -244,11 +244,7 @@ class LiveCount:
     def _are_open(self, running: Collection[str], now: float) -> bool:
         """Whether a worker that dials any of these nodes would be listed at once."""
         censuses = [(node, listing.census) for (node, _), listing in self._fresh(now).items()]
-        prompt = Counter(
-            node
-            for node, each in censuses
-            if not (each.is_shut or each.is_starved or each.joining_s > STALL_S)
-        )
+        prompt = Counter(node for node, each in censuses if not (each.is_shut or each.joining_s > STALL_S))
         return {node for node, each in censuses if prompt[node] >= each.siblings}.issuperset(running)
 
     def _note_moves(self, listing: Listing, now: float) -> None:
