@@ -567,3 +567,5 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1004](bug-1004-recover-waits-for-a-new-node.md) | `recover` refused because of a sound new node |
 | [1065](bug-1065-intervals-as-bytes.md) | Parquet intervals reached the handler as bytes |
 | [1040](bug-1040-held-up-save-undid-a-later-one.md) | A save that the network held up undid a later worker's |
+| [1041](bug-1041-drain-waited-for-a-dead-relay.md) | A draining worker waited for a dead relay, and lost its last save and spend |
+| [1042](bug-1042-last-reply-with-no-newline.md) | A command's last reply was dropped if it had no newline |

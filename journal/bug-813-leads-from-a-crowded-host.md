@@ -7,7 +7,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | `handler_error` came 2.5 s into a timeout of 3 s. | The timeout ran while the task waited for the event loop, a thread or a slot. | It counts from when the code begins. A task that waits a whole timeout still fails, and its error says that it never began. |
-| The same, after the handler had returned. | A late timer ran before the result that was already posted. | The result is taken first. |
+| The same, after the handler had returned. | The timer overtook a result that a busy loop had yet to hand on. | It looks for that result. |
 | Eight stale states followed one drain. | The node was cut off. It kept the saves, and the grace ended before it sent its workers away. | Once its tasks have stopped, a worker with unconfirmed notes that hears nothing for 0.25 s dials another node too. |
 | Five followed a node's pause. | The thawed gateway gave out seats that it was dealt before the freeze, with their states of then. | Such seats wait 1 s for the leader's later states, unless their deadline is within 5 s. |
 | The count was 12 of 24 after a full restart. | Workers had 1.5 s to dial, even while gateways were still starting. | That time is drawn out while a running node cannot take workers promptly, to 7.5 s at most. |

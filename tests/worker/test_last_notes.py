@@ -6,13 +6,16 @@ import queue
 import sys
 import time
 from contextlib import closing
+from random import Random
 
 import pytest
 from msgspec.msgpack import decode
 
 from tallyhouse import values
+from tallyhouse.errors import Unavailable
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
+from tallyhouse.worker.dialer import Broken, Dialer
 from tests.worker.hosts import script, serving
 from tests.worker.scripted import Gateway, pack, tasks, welcome
 from tests.worker.test_worker import worker_of
@@ -137,3 +140,31 @@ def test_a_drain_takes_its_last_notes_to_another_node_if_its_own_confirms_none(g
         served.get_loop().call_soon_threadsafe(served.cancel)
         other.accept(welcome(nodes, notes=True))
         assert notes_before(other, wire.RELEASED) == ("last", 5)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("relay", ["/relay.sock", None])
+@pytest.mark.parametrize("was_hurried", [False, True])
+def test_a_worker_at_the_end_of_its_grace_dials_the_nodes_at_once(relay, was_hurried, seed):
+    nodes = {"a": "a:1", "b": "b:1", "c": "c:1"}
+    dialer = Dialer(nodes, Random(seed), 0.0, relay)
+    dialer.welcomed(wire.Welcome(identity=b"me", worker=1, node="a", nodes=nodes))
+    dialer.hurry_at = 0.0 if was_hurried else 9.1
+    first, second = dialer.failed(Broken("killed"), 9.0), dialer.failed(Unavailable("refused"), 9.2)
+    assert second.node in nodes and second.at == 9.2
+    assert not was_hurried or (first.node in nodes and first.at == 9.0)
+
+
+@pytest.mark.parametrize(
+    ("written", "answer"),
+    [
+        ('{"value": 7}', (values.INT, 7)),
+        ('{"task_id": 1, "value": 7}', (values.INT, 7)),
+        ('{"value": 7', (wire.ERROR, b"the handler's process exited with code 0")),
+    ],
+)
+def test_a_commands_last_line_needs_no_newline_if_it_is_whole(gateway, profile, written, answer):
+    argv = ["sh", "-c", 'read line; printf "$0"', written]
+    with script(profile, f"worker.command('h', {argv})"):
+        gateway.accept()
+        assert gateway.ask(1) == answer

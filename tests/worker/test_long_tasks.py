@@ -58,6 +58,19 @@ def test_a_result_in_time_stands_though_the_workers_own_thread_is_late(gateway, 
         assert gateway.row() == (1, values.INT, 1)
 
 
+def test_a_result_in_time_stands_though_the_next_handler_blocks_the_loop(gateway, profile):
+    body = """
+        @worker.handler("h")
+        async def grade(task):
+            asyncio.get_running_loop().call_soon(time.sleep, 99)
+            return 1
+    """
+    with script(profile, body):
+        gateway.accept()
+        gateway.send(tasks(1, **LONG, extra=wire.Extra(timeout_ms=2000)))
+        assert gateway.row() == (1, values.INT, 1)
+
+
 BLOCKS = "time.sleep(1 if task.round == 1 else 99)"
 WAITS = {
     "for the event loop": (f"@worker.handler('h')\nasync def h(task): {BLOCKS}", "slots=2"),

@@ -54,7 +54,7 @@ class Conversation(Protocol):
     def farewell(self, wait_s: float) -> bytes:
         """The end of its input, after which it has that long to exit."""
 
-    def take(self, output: bytearray) -> bytes:
+    def take(self, output: bytearray, has_ended: bool = False) -> bytes:
         """A whole message off the front of `output`, if there is one. ValueError if it is too long."""
 
     def hear(self, message: bytes) -> Result | Note | None:
@@ -202,7 +202,7 @@ class Child:
     async def _listen(self) -> None:
         """A reply that ends the conversation stands only if no other message follows it."""
         output = self._pipes.output
-        while message := self._conversation.take(output):
+        while message := self._conversation.take(output, self._pipes.has_ended):
             result = await self._hear(message)
             if isinstance(result, Note):
                 self._take_note(result)

@@ -115,10 +115,12 @@ class Lines:
     def farewell(self, wait_s: float) -> bytes:
         return b""
 
-    def take(self, output: bytearray) -> bytes:
+    def take(self, output: bytearray, has_ended: bool = False) -> bytes:
         end = output.find(b"\n") + 1
         if (end or len(output)) > LINE_BYTES:
             raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
+        if has_ended and not end and _parse(bytes(output)):  # a whole last line needs no newline
+            end = len(output)
         line = bytes(output[:end])
         del output[:end]
         return line

@@ -107,8 +107,8 @@ class Dialer:
         "_await_relay_until", "_failing_since", "_failures", "_former", "_is_welcomed", "_nodes",
         "_patience_s", "_race_until", "_random", "_refusals",
         "_refusers", "_relay_at", "_relay_has_failed", "_relay_pause_s", "_returning", "_round_trip_s",
-        "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "has_echoes", "probe_at", "profile",
-        "relay",
+        "_spare_at", "_spares", "_tried", "avoid", "balancer", "dial", "has_echoes", "hurry_at", "probe_at",
+        "profile", "relay",
     )  # fmt: skip
 
     dial: Dial
@@ -126,6 +126,7 @@ class Dialer:
         self.avoid = ""  # a node to dial only when it is asked for by name, or is the only one
         self.balancer: str | None = None  # known from the first Welcome
         self.has_echoes = False  # see `Welcome`
+        self.hurry_at = inf  # from then a drain has no time for a pause, or to wait for a relay
         self._random = random
         self._nodes: Mapping[str, str] = {}
         self._former: Mapping[str, list[str]] = {}
@@ -185,6 +186,10 @@ class Dialer:
         if self.balancer and was_welcomed and isinstance(why, Lost) and not isinstance(why, Broken):
             self._race_until = now + LONGEST_GRACE_S
         if self.dial.node in self._spares:  # its address may have passed to anyone, so it has no say
+            return self._plan([], now)
+        if now >= self.hurry_at and self._failures < len(self._addresses):
+            if self.dial.node != RELAY:
+                self._blame_node(why)
             return self._plan([], now)
         if self.dial.node != RELAY:
             if was_welcomed and isinstance(why, Broken):

@@ -75,7 +75,8 @@ class Coroutines:
         thread_calls.set(calls)
         current_task.set(task)
         task.begin()
-        return await call_async(self._handler, task)
+        result = task.returned = await call_async(self._handler, task)
+        return result
 
     def _returned(
         self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]
@@ -155,7 +156,7 @@ class Threads:
             else:
                 task.is_deaf = True
                 task.begin()
-                result = call_plain(self._handler, partial(self._wait, task, calls), task)
+                result = task.returned = call_plain(self._handler, partial(self._wait, task, calls), task)
             self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.timers import BEAT_S, MOST_RESENDS
+from tallyhouse.timers import BEAT_S, MOST_PAUSE_S, MOST_RESENDS
 from tallyhouse.wire.transport.tcp import tcp_info
 from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
@@ -109,6 +109,7 @@ class Session:
         """Tasks may run on for `work_s`, and clean up until `most_s` from now."""
         now = monotonic()
         self._drain.limit(now + work_s, now + most_s)
+        self._dialer.hurry_at = min(self._dialer.hurry_at, now + work_s - MOST_PAUSE_S)
         self._leaving.set()
         self._host.draining = True
         for runner in self._runners.values():

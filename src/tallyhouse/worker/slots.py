@@ -107,7 +107,7 @@ class Slots:
         self._core.wake(task)
         if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
             limit_s = task.offer.extra.timeout_ms / 1000
-            self._timeouts[task] = self._loop.call_later(limit_s, self._check_time, task, limit_s)
+            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
         runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
@@ -131,16 +131,15 @@ class Slots:
         gap_s = max(CROWDED_S, (now - since) / 4)
         self._timers[task] = self._loop.call_later(gap_s, self._ask_to_move, task, since)
 
-    def _check_time(self, task: Task, limit_s: float) -> None:
-        """A result that another thread has posted comes first, in case it is this thread that is late."""
-        self._timeouts[task] = self._loop.call_soon(self._time_out, task, limit_s)
-
     def _time_out(self, task: Task, limit_s: float) -> None:
         """A task has its whole limit once it begins. It waits no longer than that behind a hung call."""
+        if task.returned and task.returned[0] != RETRY:
+            self._finish(task, task.returned, stopped=False)
+            return
         if task.began == inf:
             what = "never began, as other code held its worker for"
         elif (left_s := task.began + task.loading_s + limit_s - monotonic()) > 0:
-            self._timeouts[task] = self._loop.call_later(left_s, self._check_time, task, limit_s)
+            self._timeouts[task] = self._loop.call_later(left_s, self._time_out, task, limit_s)
             return
         else:
             what = "ran past"

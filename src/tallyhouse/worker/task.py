@@ -101,6 +101,7 @@ class Task(Struct, gc=False, eq=False):
     is_timed_out: bool = False
     is_deaf: bool = False  # it is on a thread, and has yet to look at `cancelled`
     began: float = math.inf  # when its code first ran, or it was first given to a process
+    returned: tuple[int, bytes, bytes | None] | None = None  # its result, which may be slow to be handed on
     loading_s: float = 0.0  # for which it has waited for processes to load, which is not its own time
 
     @property

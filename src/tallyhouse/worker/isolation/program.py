@@ -113,7 +113,7 @@ class Messages:
     def farewell(self, wait_s: float) -> bytes:
         return messages.encode(Leave(max(wait_s - LAST_WORDS_S, _LEAST_WAIT_S)))
 
-    def take(self, output: bytearray) -> bytes:
+    def take(self, output: bytearray, has_ended: bool = False) -> bytes:
         end = messages.LENGTH_BYTES + int.from_bytes(output[: messages.LENGTH_BYTES], "little")
         if len(output) < end:
             return b""
