@@ -21,7 +21,7 @@ Programs on PyTorch, scikit-learn, SQLAlchemy, pandas, Jinja and the openai clie
 - *A digest can be taken at any time.* Pydantic's validator holds the dict that it was built from. Once that dict was mended, a stale validator looked right. Digests now come first.
 - *It is harmless to register a reducer with `copyreg`.* PyTorch copies that table, so the comparison of libraries saw a change that it could not send.
 
-**What is left.** Native state cannot be read, so it is found only by reading the program's calls, and `tests/known/test_403_native_setting.py` makes one that no reading finds.
+**What is left.** Native state cannot be read, so it is found only by reading the program's calls, and `tests/known/test_525_unseen_set_up.py` makes one that no reading finds.
 Forking the worker, and running its script again, were [tried before](copied-set-up.md) and did worse. The manual lists the rest of what the worker cannot see.
 A plain isolated handler still sees the starting thread's context, as earlier releases promised, though one on the worker's threads does not.
 
@@ -52,4 +52,4 @@ It also found silent differences that 0.5.0 has too. Each is now a program in th
 | The environment kept a variable that an import set and the script deleted | It is deleted after the imports |
 
 A late import of the program's own module now lists the described objects twice. That is not measured.
-The order of a set of integers can still differ, since it depends on what was once in the set. A `TypedDict` that inherits from another of the script's is refused, as in 0.5.0.
+[Bug 843](bug-843-isolated-reload-undone.md) has more. A `TypedDict` that inherits from another of the script's is refused, as in 0.5.0.

@@ -16,7 +16,8 @@
 
 - One task was dealt again 1.1 s after its first worker's node was cut off, and lacked a save of that very moment. The manual allows that, and the checker does not.
 - Three began 1.0 to 1.1 s after a save by a worker that had just resumed, at the end of its patience. The checker takes a handler's start for the time of its deal, so they may have been dealt before that save. The record cannot tell.
-- A worker that is killed before it has left a cut-off node has its last saves only there.
+- A worker that is killed before it has left a cut-off node has its last saves only there: `tests/known/test_813_saves_at_a_cut_off_node.py`.
+- After the fixes, the same record had no untrue `handler_error`, and 7 stale states in 988. Each went to a stand-in, beside a first worker that finished, and its save was made during a cut.
 - Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced.
 
 **Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.

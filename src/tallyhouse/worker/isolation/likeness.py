@@ -64,15 +64,17 @@ class Likeness:
     def importing(self, module: str) -> Iterator[None]:
         """Around a task's import of a module that the worker has. What that did to others' data is copied.
 
-        So the first import's changes are undone, unless they could be another thread's. A reload's stand.
+        So the first import's changes are undone, and a reload's stand. Beside other threads, only what
+        repeats a list's items is taken for the import's.
         """
-        is_repeat = module in self._unseen and threading.active_count() == 1
-        settled = self._settled.items() if is_repeat else ()
+        is_alone = threading.active_count() == 1
+        settled = self._settled.items() if module in self._unseen else ()
         holders = [each for number, each in settled if not self._nodes[number].is_sealed]
         before = [(each, anatomy.attributes(each), anatomy.items(each)) for each in holders]
         yield
-        for each in before:
-            _undo_changes_to_data(*each)
+        for holder, attributes, items in before:
+            if is_alone or _has_only_repeats(holder, items or []):
+                _undo_changes_to_data(holder, attributes, items)
         self.mend_modules()
 
     def mend_modules(self, *more: tuple[Any, Any, Path]) -> None:
@@ -309,6 +311,14 @@ def _undo_changes_to_data(
         and is_data([items, new])
     ):
         anatomy.set_items(holder, items)
+
+
+def _has_only_repeats(holder: object, items: list[tuple[Any, Any]]) -> bool:
+    """Whether it is a list that has since gained a run of the items that it had."""
+    if type(holder) is not list or len(holder) <= len(items) or not is_data(now := holder.copy()):
+        return False
+    old, added = [each for _, each in items], now[len(items) :]
+    return now == old + added and any(old[at : at + len(added)] == added for at in range(len(old)))
 
 
 def _inside(mass: object, node: Node) -> Iterator[tuple[Ref, object]]:

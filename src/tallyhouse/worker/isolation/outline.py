@@ -15,7 +15,7 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from contextlib import suppress
 from contextvars import ContextVar, copy_context
 from enum import Enum
-from functools import partial
+from functools import partial, partialmethod
 from hashlib import sha256
 from types import (
     BuiltinFunctionType,
@@ -240,8 +240,12 @@ def _attributes(holder: Any) -> dict[Key, object]:
     return {
         name: each
         for name, each in found.items()
-        if type(name) is str and name not in _UNCOPIED and (name[-2:] != "__" or type(each) is FunctionType)
+        if type(name) is str and name not in _UNCOPIED and (name[-2:] != "__" or _is_method(each))
     }
+
+
+def _is_method(value: object) -> bool:
+    return type(value) in (FunctionType, partialmethod) or module_of(type(value)) == "unittest.mock"
 
 
 def _token(key: Any) -> object:

@@ -12,13 +12,14 @@ import cloudpickle
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.calls import Handler
 from tallyhouse.worker.hooks import Hook, StartHooks
-from tallyhouse.worker.isolation import imports, logs, patches, pickling, renewal, setup_calls, views
+from tallyhouse.worker.isolation import imports, logs, patches, pickling, renewal, sets, setup_calls, views
 from tallyhouse.worker.isolation.caches import is_data
 from tallyhouse.worker.isolation.changes import Change, Comparison, Holders
 from tallyhouse.worker.isolation.description import Describer
 from tallyhouse.worker.isolation.likeness import Likeness
 from tallyhouse.worker.isolation.pickling import Pickled
 from tallyhouse.worker.isolation.reach import Reach, libraries_named, own_modules, package_of
+from tallyhouse.worker.isolation.reading import Reading
 from tallyhouse.worker.isolation.rehearsal import rehearse
 from tallyhouse.worker.isolation.renewal import Unsendable
 from tallyhouse.worker.isolation.settings import of_libraries
@@ -68,7 +69,8 @@ class Parcel:
         spare: dict[str, object],
     ) -> list[str]:
         script, hooks = sys.modules["__main__"], start_hooks.saying(True)
-        patched, unpatched = patches.find(own, reach)
+        reading = Reading(reach, own)
+        patched, unpatched = patches.find(own, reach, reading)
         roots = [handler, *hooks, *spare.values(), *(each[-1] for each in patched)]
         reach = Reach(roots, own) if spare or patched else reach
         for path, why in unpatched.items():
@@ -76,6 +78,7 @@ class Parcel:
             if module in reach.modules and name in reach.names:
                 why.variable = why.variable or path
                 raise _refusal(why)
+        sets.check(reading)
         once = [*start_hooks.saying(None), *start_hooks.saying(False)]
         libraries = libraries_named(Reach([*roots, *once], own) if once else reach, own)
         if libraries.isdisjoint(reach.packages) and own.keys().isdisjoint(reach.modules):
@@ -95,7 +98,7 @@ class Parcel:
         rebound = imports.rebound_variables(self._imports.sources)
         doubts += [f"`{path}`, which holds {each.what}" for path, each in unpatched.items()]
         doubts += logs.out_of_sight(reach, own)
-        settings = [*of_libraries(reach), *setup_calls.readable(start_hooks, reach, own), *patched]
+        settings = [*of_libraries(reach), *setup_calls.readable(start_hooks, reading, reach, own), *patched]
         contents = handler, hooks, spare, list(reach.subclasses.values()), changes, settings
         cloudpickle.register_pickle_by_value(script)  # under `multiprocessing`, it has another name
         arrays = [

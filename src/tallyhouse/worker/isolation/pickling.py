@@ -117,7 +117,13 @@ def is_stub(value: object) -> bool:
     """Whether it is a module that the program has made by hand."""
     if type(value) is not ModuleType or "__file__" in vars(value):
         return False
-    return not is_imported(value.__name__.partition(".")[0]) and value is not sys.modules["__main__"]
+    if value is sys.modules["__main__"] or vars(value).get("__loader__"):
+        return False
+    # A native library makes parts of itself by hand too, but gives them its own code.
+    held = (each for name, each in vars(value).copy().items() if not name.startswith("__"))
+    return not is_imported(value.__name__.partition(".")[0]) or all(
+        caches.is_data(each) or module_of(each) in ("__main__", "unittest.mock") for each in held
+    )
 
 
 def codes_in(code: CodeType) -> Iterator[CodeType]:
@@ -219,6 +225,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             and _has_own_init(kind)
         ):
             return _new_error, (kind, *value.args), vars(value)
+        if module_of(kind) == "unittest.mock" and issubclass(
+            kind, tuple
+        ):  # an empty call recurses at any name
+            return tuple.__new__, (kind, tuple(value)), [vars(value)], None, None, _fill_object
         if kind in weakref.ProxyTypes:  # which would pass for a second copy of its object
             return weakref.proxy, (value.__repr__.__self__,)
         if kind is weakref.WeakKeyDictionary:

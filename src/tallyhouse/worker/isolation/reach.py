@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import re
 import sys
 import threading
 from collections.abc import Iterable, Iterator, Sequence
@@ -218,7 +219,7 @@ def _looked_up(code: CodeType, home: str) -> Iterator[str]:
     if _IMPORTS.isdisjoint(code.co_names):
         return
     steps = [step for step in get_instructions(code) if step.opname not in ("PUSH_NULL", "EXTENDED_ARG")]
-    for before, step, after in zip(steps, steps[1:], steps[2:], strict=False):
+    for before, step, after, later in zip(steps, steps[1:], steps[2:], [*steps[3:], steps[0]], strict=False):
         is_lookup = (
             step.opname.startswith("LOAD_") and step.opname != "LOAD_CONST" and step.argval in _IMPORTS
         )
@@ -228,7 +229,8 @@ def _looked_up(code: CodeType, home: str) -> Iterator[str]:
             and after.opname != "CONTAINS_OP"
         ):
             is_text = after.opname == "LOAD_CONST" and not str(after.argval).startswith(".")
-            yield str(after.argval) if is_text else home if after.argval == "__name__" else ""
+            text = "" if later.opname in _BY_NAME and later.argval != "format" else str(after.argval)
+            yield re.split("[%{]", text)[0] if is_text else home if after.argval == "__name__" else ""
 
 
 def _imported_by(function: FunctionType) -> Iterator[str]:

@@ -5,24 +5,23 @@ result is dropped. Each process must make that call too, or the program must say
 """
 
 import inspect
-import os
 import re
 import sys
-import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dis import get_instructions
 from functools import partial
 from importlib.machinery import EXTENSION_SUFFIXES
 from itertools import pairwise
-from traceback import walk_stack
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.hooks import StartHooks
-from tallyhouse.worker.isolation.pickling import CACHED, dump, is_imported, module_of, operands
+from tallyhouse.worker.isolation.pickling import CACHED, dump, module_of, operands
 from tallyhouse.worker.isolation.reach import PLAIN, Reach, home_of, is_library, package_of
+from tallyhouse.worker.isolation.reading import Body, Reading, bodies_running, body_of_module, is_ours
+from tallyhouse.worker.isolation.sets import has_fixed_hashes
 from tallyhouse.worker.isolation.settings import of_interpreter, of_libraries
 
 _KEEPING = {"codecs", "csv"}  # of Python's library, with registries in native code
@@ -30,13 +29,6 @@ _KNOWN = {"dotenv", "numpy"}  # whose set-up is in the environment, or among the
 _SETS = re.compile("register|enable|disable|init|config")  # whose result, if None, is as good as dropped
 _CALLS = "CALL", "CALL_KW", "CALL_FUNCTION_EX"
 _COMPREHENSIONS = {"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"}
-
-
-class Body(NamedTuple):
-    code: CodeType
-    space: Mapping[str, Any]
-    end: int = sys.maxsize  # how far it has run
-    is_hook: bool = False  # whose result is dropped
 
 
 class Call(NamedTuple):
@@ -64,7 +56,7 @@ def check(
     doubts = [what for library, what in uncopied.items() if library in reach.packages]
     for call in made:
         is_foreign = (
-            is_library(call.package) and not _is_ours(call.package, own) and call.package not in _KNOWN
+            is_library(call.package) and not is_ours(call.package, own) and call.package not in _KNOWN
         )
         if not call.is_dropped or id(call.target) in settled or not (is_foreign or call.package in _KEEPING):
             continue
@@ -77,8 +69,8 @@ def check(
             )
         if call.package not in copied or (call.package in reach.packages and _has_native_code(call.package)):
             doubts.append(f"`{call.name}` ({call.where})")
-    if reach.uses_hash and os.environ.get("PYTHONHASHSEED", "random") in ("", "random"):
-        imports = [body for name in own.keys() & reach.modules for body in _body_of_module(own[name])]
+    if reach.uses_hash and not has_fixed_hashes():
+        imports = [body for name in own.keys() & reach.modules for body in body_of_module(own[name])]
         for call in [*made, *_calls([*imports, *_bodies_of(hooks.saying(False), own)], own)]:
             if call.target is hash:
                 raise Invalid(
@@ -88,16 +80,22 @@ def check(
     return doubts
 
 
-def readable(hooks: StartHooks, reach: Reach, own: Mapping[str, ModuleType]) -> Iterator[tuple[Any, ...]]:
-    """What a library's `set_x` has set, if `get_x` or `x` tells. Each as a function and its arguments."""
-    for call in _made_once(hooks, own):
-        module, name = (
-            module_of(call.target),
-            str(getattr(call.target, "__name__", "")) if call.package else "",
-        )
+def readable(
+    hooks: StartHooks, reading: Reading, reach: Reach, own: Mapping[str, ModuleType]
+) -> Iterator[tuple[Any, ...]]:
+    """What a library's `set_x` has set, if `get_x` or `x` tells. Each as a function and its arguments.
+
+    It is enough that the program names the function, however it may call that.
+    """
+    setters = [call.target for call in _made_once(hooks, own) if call.package]
+    for library in filter(is_library, {*reach.packages, *reach.modules} & sys.modules.keys()):
+        space = getattr(sys.modules[library], "__dict__", {})
+        setters += [space[name] for name in reading.names.intersection(space) if name.startswith("set")]
+    for setter in {id(each): each for each in setters}.values():
+        module, name = module_of(setter), str(getattr(setter, "__name__", ""))
         if (
             name.startswith("set")
-            and call.package in reach.packages
+            and home_of(setter) in reach.packages
             and is_library(module)
             and module not in own
         ):
@@ -105,7 +103,7 @@ def readable(hooks: StartHooks, reach: Reach, own: Mapping[str, ModuleType]) -> 
             for getter in f"get{setting}", setting.lstrip("_"):
                 with suppress(Exception):  # there is none, or it wants arguments
                     if type(value := (get := getattr(sys.modules[module], getter))()) in PLAIN:
-                        dump(found := (_set_unless_same, call.target, get, value))
+                        dump(found := (_set_unless_same, setter, get, value))
                         yield found
 
 
@@ -116,7 +114,7 @@ def _set_unless_same(put: Callable[[object], object], get: Callable[[], object],
 
 def _made_once(hooks: StartHooks, own: Mapping[str, ModuleType]) -> list[Call]:
     once = [body._replace(is_hook=True) for body in _bodies_of(hooks.saying(None), own)]
-    return list(_calls([*_bodies_running(own), *once], own))
+    return list(_calls([*bodies_running(own), *once], own))
 
 
 def _is_native(function: Any) -> bool:
@@ -141,24 +139,6 @@ def _has_native_code(package: str) -> bool:
     return any(str(file).endswith(tuple(EXTENSION_SUFFIXES)) for file in files)
 
 
-def _bodies_running(own: Mapping[str, ModuleType]) -> Iterator[Body]:
-    """The program's code that led here, and a notebook's earlier cells."""
-    frames = sys._current_frames()
-    for thread in {threading.main_thread().ident, threading.get_ident()} & frames.keys():
-        for frame, _ in walk_stack(frames[thread or 0]):
-            if _is_ours(frame.f_globals.get("__name__"), own):
-                yield Body(frame.f_code, {**frame.f_globals, **frame.f_locals}, frame.f_lasti)
-    script = vars(sys.modules["__main__"])
-    for number, cell in enumerate(script.get("_ih", [])[:-1]):
-        with suppress(SyntaxError):
-            yield Body(compile(cell, f"cell {number}", "exec"), script)
-
-
-def _body_of_module(module: ModuleType) -> Iterator[Body]:
-    with suppress(OSError, SyntaxError), open(str(module.__file__), "rb") as file:  # it may have been edited
-        yield Body(compile(file.read(), file.name, "exec", dont_inherit=True), vars(module))
-
-
 def _bodies_of(functions: Iterable[Any], own: Mapping[str, ModuleType]) -> Iterator[Body]:
     for each in functions:
         kind = type(each)
@@ -168,7 +148,7 @@ def _bodies_of(functions: Iterable[Any], own: Mapping[str, ModuleType]) -> Itera
             yield from _bodies_of([inspect.getattr_static(each, "__init__")], own)
         elif kind in (FunctionType, CACHED):
             yield from _bodies_of([vars(each).get("__wrapped__")], own)
-        if kind is FunctionType and _is_ours(each.__globals__.get("__name__"), own):
+        if kind is FunctionType and is_ours(each.__globals__.get("__name__"), own):
             yield Body(each.__code__, each.__globals__)
 
 
@@ -218,7 +198,3 @@ def _calls_in(body: Body) -> Iterator[Call]:
                 and _SETS.match(path[-1]) is not None
             )
             yield Call(f"{'.'.join(path)}(...)", target, home_of(home) if is_named else "", is_dropped, where)
-
-
-def _is_ours(module: str | None, own: Mapping[str, ModuleType]) -> bool:
-    return module in own or not is_imported(module) or any(name.startswith(f"{module}.") for name in own)
