@@ -22,7 +22,8 @@
 
 **Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.
 The count also waited for any gateway that called itself starved, and a record found it unknown long after all workers were back.
+And it waited after any outage, where the simulator found that a lossy node kept it unknown. Only a restarted replica waits now.
 
 **Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py`, `tests/seats/test_stale_saves.py` and `tests/liveness/test_restarts.py`.
 
-**Cost.** A task that waits and then hangs can hold its seat for two timeouts. After a gateway's freeze of over 1.5 s, its waiting seats start up to 1 s later. After an outage the count can be unknown for 6 s longer.
+**Cost.** A task that waits and then hangs can hold its seat for two timeouts. After a gateway's freeze of over 1.5 s, its waiting seats start up to 1 s later. After a restart the count can be unknown for 6 s longer.

@@ -73,7 +73,11 @@ def test_a_result_in_time_stands_though_the_next_handler_blocks_the_loop(gateway
 
 BLOCKS = "time.sleep(1 if task.round == 1 else 99)"
 WAITS = {
-    "for the event loop": (f"@worker.handler('h')\nasync def h(task): {BLOCKS}", "slots=2"),
+    "for the event loop": (
+        "@worker.handler('h')\n"
+        "async def h(task): time.sleep(1) if task.round == 1 else await asyncio.sleep(99)",
+        "slots=2",
+    ),
     "for a thread's slot": (f"worker.handler('h')(lambda task: {BLOCKS})", "slots=1"),
     "for a process's slot": (f"worker.handler('h', isolate=True)(lambda task: {BLOCKS})", "slots=1"),
 }

@@ -8,7 +8,7 @@ A gateway is behind when it has lately come back from a silence, and something o
 The count is unknown too while a split may be hiding workers: see model/hearsay.py.
 So it is for a moment after an outage, in which workers leave every node, unless as many are heard as before.
 A replica that has restarted does not know how many that is, and waits out the moment.
-That moment is drawn out while a node that runs cannot take workers promptly, as on a crowded host.
+For it, the moment is drawn out while a node that runs cannot take workers promptly, as on a crowded host.
 """
 
 import math
@@ -182,9 +182,10 @@ class LiveCount:
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
         away_s = max(now - self._ticked, contact_age)
+        is_starting = self._usual == math.inf and self._ticked < self._redial_until
         if away_s > GATEWAY_SILENT_S:
             self._redial_until, self._outage_ended = now + REDIAL_S, now
-        elif self._ticked < self._redial_until and (away_s > STALL_S or not self._are_open(running, now)):
+        elif is_starting and (away_s > STALL_S or not self._are_open(running, now)):
             until = max(self._redial_until, now + LEAST_LEFT_S)
             self._redial_until = min(until, self._outage_ended + MOST_REDIAL_S)
         elif away_s <= STALL_S and now >= max(self._trusted_from, self._redial_until):
