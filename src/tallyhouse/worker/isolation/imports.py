@@ -44,7 +44,7 @@ class Imports:
         self._modules = [
             name
             for name in sys.modules.copy()
-            if name in reach.modules or (name in libraries and name in reach.packages and is_imported(name))
+            if name in reach.modules or (name in libraries and name in reach.packages and _is_its_own(name))
         ]
         self.sources = _sources_of({name: own[name] for name in self._modules if name in own})
         self._own, self._argv, self._variables = set(own), sys.argv, set(os.environ)
@@ -104,6 +104,11 @@ def explain(error: BaseException) -> str:
         "Define what is missing in a module that can be imported, or make it in a hook with "
         "@worker.on_start(per_process=True)"
     )
+
+
+def _is_its_own(name: str) -> bool:
+    """Whether an import gives that module by this name. The program may have given it another."""
+    return is_imported(name) and getattr(sys.modules[name].__spec__, "name", name) == name
 
 
 def _sources_of(modules: Mapping[str, ModuleType]) -> Sources:
