@@ -10,7 +10,7 @@
 | The same, after the handler had returned. | The timer overtook a result that a busy loop had yet to hand on. | It looks for that result. |
 | Eight stale states followed one drain. | The node was cut off. It kept the saves, and the grace ended before it sent its workers away. | Once its tasks have stopped, a worker with unconfirmed notes that hears nothing for 0.25 s dials another node too. |
 | Five followed a node's pause. | The thawed gateway gave out seats that it was dealt before the freeze, with their states of then. | Such seats wait 1 s for the leader's later states, unless their deadline is within 5 s. |
-| The count was 12 of 24 after a full restart. | Workers had 1.5 s to dial, even while gateways were still starting. | That time is drawn out while a running node cannot take workers promptly, to 7.5 s at most. |
+| The count was 12 of 24 after a full restart. | Workers had 1.5 s to dial, even while gateways were still starting. | None: see below. |
 
 **What is left.**
 
@@ -21,9 +21,11 @@
 - Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced.
 
 **Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.
-The count also waited for any gateway that called itself starved, and a record found it unknown long after all workers were back.
-And it waited after any outage, where the simulator found that a lossy node kept it unknown. Only a restarted replica waits now.
 
-**Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py`, `tests/seats/test_stale_saves.py` and `tests/liveness/test_restarts.py`.
+**A fix of the count, tried and undone.** It stayed unknown for up to 7.5 s while a running node could not take workers promptly. Six starved restarts then had no low count.
+But a node that loses packets looks the same, and the simulator found the count unknown for longer than promise 6 allows, even when only a restarted replica waited.
+The workers that the count lacks have not been heard yet, so it keeps that promise as it is. `tests/known/test_813_count_after_a_slow_start.py` shows it.
 
-**Cost.** A task that waits and then hangs can hold its seat for two timeouts. After a gateway's freeze of over 1.5 s, its waiting seats start up to 1 s later. After a restart the count can be unknown for 6 s longer.
+**Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py` and `tests/seats/test_stale_saves.py`.
+
+**Cost.** A task that waits and then hangs can hold its seat for two timeouts. After a gateway's freeze of over 1.5 s, its waiting seats start up to 1 s later.

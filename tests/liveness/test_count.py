@@ -55,7 +55,7 @@ class Replica:
         return counts
 
     def read(self, **query):
-        self.count.tick(self.now, self.now - self.contact, self.running)
+        self.count.tick(self.now, self.now - self.contact)
         return self.count.read(CountLive(**query), {"a", "b"}, self.running, self.now)
 
     def stall_once(self, gateway, gateways):

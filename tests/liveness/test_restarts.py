@@ -41,28 +41,3 @@ def test_a_new_cluster_awaits_nobody(start):
     replica = start(is_new=True)
     replica.count.tick(0.0, math.inf)
     assert replica.run(0.6, ONE_IS_BACK)[-1] == 1
-
-
-SLOW = {
-    "has yet to start": {B: census([4])},
-    "is still shut": {A: census([], is_shut=True), B: census([4])},
-    "keeps a caller waiting": {A: census([], joining_s=0.5), B: census([4])},
-}
-
-
-@pytest.mark.parametrize("how", SLOW)
-def test_the_time_to_dial_again_does_not_run_while_a_gateway(start, how):
-    replica = start()
-    assert set(replica.run(3, SLOW[how]) + replica.run(1, ONE_IS_BACK)) == {None}
-    assert replica.run(1, BOTH)[-1] == 4
-
-
-@pytest.mark.parametrize("how", SLOW)
-def test_a_gateway_that_stays_so_does_not_keep_it_unknown(start, how):
-    assert start().run(8, SLOW[how])[-1] == 1
-
-
-def test_nor_does_a_node_that_is_down(start):
-    replica = start()
-    replica.running = {"b"}
-    assert replica.run(1.9, {B: census([4])})[-1] == 1

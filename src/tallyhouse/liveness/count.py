@@ -8,7 +8,6 @@ A gateway is behind when it has lately come back from a silence, and something o
 The count is unknown too while a split may be hiding workers: see model/hearsay.py.
 So it is for a moment after an outage, in which workers leave every node, unless as many are heard as before.
 A replica that has restarted does not know how many that is, and waits out the moment.
-For it, the moment is drawn out while a node that runs cannot take workers promptly, as on a crowded host.
 """
 
 import math
@@ -33,8 +32,6 @@ CONTACT_S = 0.7  # this long without a majority, the count is unknown
 STALL_S = 0.35  # a longer gap between ticks means that what is read next may have waited in a socket
 SETTLE_S = 0.5  # for gateways to redial and be heard, after a start, a stall or a cut
 REDIAL_S = 1.5  # for workers to find a node again after an outage. The count is owed within 2 s.
-LEAST_LEFT_S = 1.3  # of that, once the gateways are prompt,
-MOST_REDIAL_S = 7.5  # and all of it, if they stay slow
 MISSING_SHARE = 0.01  # of the count; an old census may list so many that have died since
 RETURN_S = 1.2  # for a node that some leader hears again to reach this replica too
 REUSE_S = 0.1  # for which one merge answers every call
@@ -144,7 +141,6 @@ class LiveCount:
         self._trusted_from = now + SETTLE_S
         self._usual = math.inf if has_restarted else 0  # workers on the rolls, when all was last well
         self._redial_until = now + REDIAL_S if has_restarted else -math.inf
-        self._outage_ended = now
 
     def hear(
         self, link: Hashable, gateway: Gateway, census: LiveWorkers, now: float, opened: float = math.inf
@@ -174,7 +170,7 @@ class LiveCount:
         if link in self._listings:
             self._listings[link].is_open = False
 
-    def tick(self, now: float, contact_age: float, running: Collection[str] = ()) -> None:
+    def tick(self, now: float, contact_age: float) -> None:
         """Call more often than STALL_S, and before each read, with the time since a majority was heard."""
         for link, listing in list(self._listings.items()):
             if not listing.is_open and now - listing.looked > UNHEARD_S:
@@ -182,12 +178,8 @@ class LiveCount:
         if now - self._ticked > STALL_S or contact_age > CONTACT_S:
             self._trusted_from = now + SETTLE_S
         away_s = max(now - self._ticked, contact_age)
-        is_starting = self._usual == math.inf and self._ticked < self._redial_until
         if away_s > GATEWAY_SILENT_S:
-            self._redial_until, self._outage_ended = now + REDIAL_S, now
-        elif is_starting and (away_s > STALL_S or not self._are_open(running, now)):
-            until = max(self._redial_until, now + LEAST_LEFT_S)
-            self._redial_until = min(until, self._outage_ended + MOST_REDIAL_S)
+            self._redial_until = now + REDIAL_S
         elif away_s <= STALL_S and now >= max(self._trusted_from, self._redial_until):
             rolls = {roll for listing in self._fresh(now).values() for roll, _ in listing.rolls()}
             self._usual = self._rolls.count(rolls, set())
@@ -241,12 +233,6 @@ class LiveCount:
             if node not in slow:
                 nodes.setdefault(node, []).append(listing.size)
         return nodes
-
-    def _are_open(self, running: Collection[str], now: float) -> bool:
-        """Whether a worker that dials any of these nodes would be listed at once."""
-        censuses = [(node, listing.census) for (node, _), listing in self._fresh(now).items()]
-        prompt = Counter(node for node, each in censuses if not (each.is_shut or each.joining_s > STALL_S))
-        return {node for node, each in censuses if prompt[node] >= each.siblings}.issuperset(running)
 
     def _note_moves(self, listing: Listing, now: float) -> None:
         """A link that its relay has left seems only behind. The next gateway judges its workers."""

@@ -148,9 +148,9 @@ class CatalogApp(App):
         self.service.submit(Adopt(view=view, tokens=tokens, gap=gap), lambda reply: None)
         self.replica.host.poke()
 
-    def _running(self, now: float, linked_s: float = DESERTED_S) -> set[str]:
+    def _running(self, now: float) -> set[str]:
         """A new link does not count, since a node that has rebooted has none of its old gateways."""
-        links = (link for link, opened in self._opened.items() if now - opened > linked_s)
+        links = (link for link, opened in self._opened.items() if now - opened > DESERTED_S)
         return {
             self.replica.config.name,
             *(link.greeting.node for link in links if now - link.heard < RUNNING_S),
@@ -158,7 +158,7 @@ class CatalogApp(App):
 
     def _tick(self) -> float:
         now = monotonic()
-        self._count.tick(now, self.replica.host.status().contact_age, self._running(now, linked_s=0.0))
+        self._count.tick(now, self.replica.host.status().contact_age)
         return now
 
     def _send_crowd(self, now: float) -> None:
