@@ -19,6 +19,7 @@ Small rounds that are dealt together, and go to the same workers in one frame, s
 
 import math
 from array import array
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -37,6 +38,7 @@ from tallyhouse.gateway.presence.leases import (
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, _holds
 from tallyhouse.gateway.seating.holds import HOLD_BYTES, Holds
+from tallyhouse.gateway.seating.tags import tags_of
 from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import LAST_FAILURE, Code
@@ -123,6 +125,7 @@ class Assignment(Struct, eq=False, gc=False):
     waiting: Bitmap = 0
     added: Bitmap = 0  # to those, by the last FillSeats
     withdrawn: Bitmap = 0
+    bars: dict[int, Bitmap] | None = None  # see `FillSeats`
     zones: dict[str, Bitmap] = {}  # each seat is under that of its latest worker
     blamed: dict[int, int] = {}  # for `Benching.strike_failures`
     offered_late: bool = False  # some seat was, so no worker is to blame for missing the deadline
@@ -228,6 +231,8 @@ class Assignment(Struct, eq=False, gc=False):
         added, withdrawn = unpack(order.add), unpack(order.withdraw) & self.waiting
         self.waiting, self.added = self.waiting & ~withdrawn | added, added
         self.withdrawn = (self.withdrawn | withdrawn) & ~added
+        if order.bar or self.bars:
+            self.bars = order.bars_after(self.bars or {})
         for attempt, seats in order.attempts:
             self._later_attempts[attempt] = self._later_attempts.get(attempt, 0) | unpack(seats)
         if order.saved:
@@ -355,13 +360,15 @@ class Assignment(Struct, eq=False, gc=False):
             others = bitmaps.union((self._ended, *self._absences.values(), *map(unpack, missed.values())))
             also_silent = pack(others & bitmaps.union(map(unpack, unheard.values())))
         is_dated = self.is_wide and self.awaited and not self._has_undated  # its losses may be old news
+        seated = _holds.count_able(roster.table, self.rows, self.loose, able)
+        by_tag = self._seated_by_tag(self.panel, roster, able) if self.panel else None
         return RoundSeats(
             key=self.key,
             fills=self.fills,
             waiting=pack(self.waiting),
             running=running,
             withdrawn=pack(self.withdrawn),
-            seated=_holds.count_able(roster.table, self.rows, self.loose, able),
+            seated=seated,
             zones=self._packed_zones,
             progress=[offers.progress(attempt, self) for attempt, offers in self._offers.items()],
             absences=[
@@ -371,7 +378,8 @@ class Assignment(Struct, eq=False, gc=False):
                     for (since, is_excused, was_silent), seats in self._absences.items()
                 ),
             ],
-            seated_by_tag=self._seated_by_tag(self.panel, roster, able) if self.panel else None,
+            seated_by_tag=by_tag,
+            seated_pools=self._seated_pools(roster, able) if by_tag and sum(by_tag.values()) > seated else (),
             finished=finished,
             holders=holders,
             recalled=array("q", [each for pair in self._recalled for each in pair[::-1]]).tobytes(),
@@ -414,6 +422,12 @@ class Assignment(Struct, eq=False, gc=False):
             tag: _holds.count_able(roster.table, self.rows, self.loose, able & roster.matches(need))
             for tag, need in panel.items()
         }
+
+    def _seated_pools(self, roster: Roster, able: Column) -> tuple[tuple[int, int], ...]:
+        assert self.need
+        here = map(roster.connection_of.get, set(self.holds.workers.view("u8").tolist()))
+        seated = [connection for connection in here if connection is not None and able[connection]]
+        return tuple(sorted(Counter(tags_of(roster, self.need)[seated].tolist()).items()))
 
     def _follow_closings(self, roster: Roster, leases: Leases, now: float) -> bytes:
         """Returns the ids of the workers here that still count as seated, though they hold nothing."""

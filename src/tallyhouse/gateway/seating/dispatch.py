@@ -28,6 +28,7 @@ from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, overlaps
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
+from tallyhouse.gateway.seating.tags import are_several, tags_of
 from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
@@ -285,12 +286,12 @@ class Dispatch:
         """Returns whether it is a panel that needed that. Only the `freed` workers are new to it."""
         if not round_.panel or round_.parts in self._unmatched:
             return False
-        tags = overlaps.tags_of(self._roster, list(round_.panel.values()))
-        if not overlaps.are_several(tags).any() or not tags[freed].any():
+        tags = tags_of(self._roster, _terms(round_).need)
+        if not are_several(tags).any() or not tags[freed].any():
             self._unmatched.add(round_.parts)
             return False
-        planned = overlaps.plan(round_, self._roster, self._available)
-        for _, seats, workers in planned or ():
+        planned = overlaps.plan(round_, self._roster, tags, self._available)
+        for seats, workers in planned or ():
             if len(workers := workers[: self._affordable(round_)]):
                 given = self._seat(round_, seats, workers, 0, now)
                 self._write([round_], _as_rows([given]), now)

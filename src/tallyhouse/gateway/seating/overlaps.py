@@ -1,62 +1,58 @@
 """Which tag's seat a worker should take, if it has several of a panel's and there are few to spare."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating.assignment import Assignment
+from tallyhouse.gateway.seating.tags import are_several
 from tallyhouse.model.job import Need
 from tallyhouse.model.matching import match
-from tallyhouse.wire.bitmaps import Bitmap, unpack
+from tallyhouse.wire.bitmaps import Bitmap, union, unpack
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import MOST_POOLS
+from tallyhouse.wire.mesh import MOST_POOLS, by_bar
 
 
-def tags_of(roster: Roster, needs: Sequence[Need]) -> Column:
-    """A bit for each of these that a worker meets, up to the roster's top."""
-    tags = np.zeros(roster.top, "u8")
-    for place, need in enumerate(needs):
-        tags[roster.matches(need)] |= np.uint64(1 << place)
-    return tags
-
-
-def are_several(tags: Column) -> Column:
-    several: Column = tags & (tags - np.uint64(1)) != 0
-    return several
-
-
-def plan(round_: Assignment, roster: Roster, available: Column) -> list[tuple[Need, Bitmap, Column]] | None:
-    """Each tag's waiting seats, with the workers to give them now. None if any choice will do.
+def plan(
+    round_: Assignment, roster: Roster, tags: Column, available: Column
+) -> list[tuple[Bitmap, Column]] | None:
+    """Its waiting seats, with the workers to give them now. None if any choice will do.
 
     What is left can still be filled by the busy workers, if all of it could before. Or else the floors can.
+    The seats' bars keep the workers that are needed elsewhere: see rounds/leading/seating/lineups.py.
     """
-    parts = [(need, round_.waiting & seats) for need, seats in round_.parts if round_.waiting & seats]
-    if len(parts) < 2:
-        return None
-    tags = tags_of(roster, [need for need, _ in parts])
+    assert round_.terms, "they stay while any seat waits"
+    need, parts = round_.terms.need, [(need, round_.waiting & seats) for need, seats in round_.parts]
+    groups = [
+        (1 << need.panel.index(tag), bar, seats)
+        for tag, (_, waiting) in zip(round_.panel or (), parts, strict=True)
+        for bar, seats in by_bar(waiting, round_.bars or {})
+    ]
+    bars = union(bar for _, bar, _ in groups)
+    tags = tags & np.uint64(bars | union(tag for tag, _, _ in groups))
     if not are_several(tags).any():
         return None
     is_seated = np.isin(roster.worker[: roster.top].view("i8"), round_.holds.workers)
-    candidates = true_at(roster.unbenched(roster.able(), round_.need) & ~is_seated & (tags != 0))
-    free, seats = candidates[available[candidates]], round_.waiting.bit_count()
-    if not any(_is_contested(roster, part, seats, tags, free) for part in parts):
+    candidates = true_at(roster.unbenched(roster.able(), need) & ~is_seated & (tags != 0))
+    free, count = candidates[available[candidates]], round_.waiting.bit_count()
+    if not (bars or any(_is_contested(roster, part, count, tags, free) for part in parts if part[1])):
         return None
     kinds, sizes = np.unique(tags[candidates], return_counts=True)
-    if len(kinds) > MOST_POOLS:
+    if len(kinds) > MOST_POOLS and not bars:
         return None
-    assert round_.terms, "they stay while any seat waits"
-    turns = _take_turns(roster, round_.terms.need.untimed, free, seats)
+    turns = _take_turns(roster, need.untimed, free, count)
     queues = [turns[tags[turns] == kind] for kind in kinds]
-    pools = [[place for place in range(len(parts)) if kind >> place & 1] for kind in kinds.tolist()]
+    pools = [
+        [index for index, (tag, bar, _) in enumerate(groups) if kind & tag and not kind & bar]
+        for kind in kinds.tolist()
+    ]
     stages = list(map(len, queues)), sizes.tolist()
-    wanted, planned = [waiting.bit_count() for _, waiting in parts], []
-    floors = [(waiting & unpack(round_.terms.floors)).bit_count() for _, waiting in parts]
-    for part, counts in zip(parts, match(wanted, pools, stages, floors), strict=True):
+    wanted, planned = [seats.bit_count() for *_, seats in groups], []
+    floors = [(seats & unpack(round_.terms.floors)).bit_count() for *_, seats in groups]
+    for (*_, seats), counts in zip(groups, match(wanted, pools, stages, floors), strict=True):
         workers = np.concatenate([free[:0], *(queues[pool][:count] for pool, count in counts.items())])
         for pool, count in counts.items():
             queues[pool] = queues[pool][count:]
-        planned.append((*part, workers))
+        planned.append((seats, workers))
     return planned
 
 

@@ -12,7 +12,7 @@ from tallyhouse import limits
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.roster import Roster, meets
-from tallyhouse.gateway.seating.overlaps import are_several, tags_of
+from tallyhouse.gateway.seating.tags import are_several, tags_of
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import SHARED
 from tallyhouse.wire.columns import Column, true_at
@@ -153,12 +153,13 @@ def count_supply(
         return b"".join(AWAY.pack(*each) for each in (*here, *gone))
 
     def pools_of(need: Need, workers: Column) -> tuple[tuple[int, int, int], ...]:
-        tags = tags_of(roster, [need.of(tag) for tag in need.panel])[workers]
+        tags = tags_of(roster, need)[workers]
         if not are_several(tags).any():
             return ()
         kinds, pools, sizes = np.unique(tags, return_inverse=True, return_counts=True)
         free = np.bincount(pools, roster.free(true_at(workers))).astype(int)
-        return tuple(zip(kinds.tolist(), sizes.tolist(), free.tolist(), strict=True))[:MOST_POOLS]
+        counted = tuple(zip(kinds.tolist(), sizes.tolist(), free.tolist(), strict=True))
+        return counted[: MOST_POOLS + 1]  # one more tells the leader that there are too many
 
     def claims_on(workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
         """For all claims at once, since a panel has many and each of its tags asks."""

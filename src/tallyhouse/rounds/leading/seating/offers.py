@@ -179,6 +179,10 @@ class Offers:
         wanted = max(past_slack, for_floor) if lost else for_floor
         return tries | bitmaps.lowest(silent & may_retry & ~tries, wanted - tries.bit_count())
 
+    def last_call(self, round_: Round) -> float:
+        """A worker that is given a seat after this may have too little time."""
+        return round_.due - task_s(self._machine.jobs[job_of(round_.key)], round_.spec.deadline)
+
     def with_workers(self, open_round: Seating, labels: Labels, seats: Bitmap) -> Bitmap:
         """As many of these seats as there are workers for, once the waiting seats have theirs."""
         return bitmaps.lowest(seats, self._unseated(open_round).candidates - labels.waiting.bit_count())
@@ -224,23 +228,24 @@ class Offers:
         """Deals as many as gateways can take now, unless the caller has worked out their `shares`."""
         need, table, size = open_round.need, open_round.seats, open_round.round.input_bytes
         orders = []
-        for session in self.sessions if seats & table.attempts.sent and not shares else ():
+        for session in self.sessions if seats & table.attempts.sent else ():
             for seat in session.saving.get(open_round.round.key, ()):
                 seats &= ~(1 << seat)  # its last state is on its way
-        if (saved := open_round.round.asked.saved) and not shares:
+        if saved := open_round.round.asked.saved:
             seats = self._resumes.affordable(saved, seats, self.sessions.judged_at)
         if not seats:
             return []
         shares = shares or self._follow_last_deal(open_round, seats) or self._share_out(open_round, seats)
         for session, count in shares:
-            part = bitmaps.lowest(seats, count)
+            if not (part := bitmaps.lowest(seats, count)):
+                break
             seats &= ~part
             share = table.deal(session.number, part)
             terms = None if share.has_terms else all_terms
             if terms:
                 share.has_terms = True
                 session.count_input(size)
-            session.promise(need, count)
+            session.promise(need, part.bit_count())
             order = FillSeats(open_round.round.key, bitmaps.pack(part), terms)
             order.names_holders = share.names_holders = whole_table(open_round).wants_holders
             order.attempts = table.attempts.later_attempts(part)

@@ -4,6 +4,7 @@ Each tag has a run of the round's seats, and its own need. A **part** shows thos
 whole round, so the rules in labels.py and offers.py hold for each tag without knowing about panels.
 """
 
+import math
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -88,6 +89,10 @@ class Part:
 class Panel:
     def __init__(self, round_: Round, table: SeatTable) -> None:
         self.seated: dict[int, dict[str, int]] = {}  # by session number: see RoundSeats.seated_by_tag
+        self.seated_pools: dict[int, dict[int, int]] = {}  # the same workers, by their sets of tags
+        self.bars: dict[int, Bitmap] = {}  # the seats last dealt with each: see lineups.py
+        self.put_off_at = math.inf  # see panel_offers.py
+        self.has_guessed = False  # likewise
         self.seats: dict[str, Bitmap] = {}
         self.failures = Counts([])  # of each seat's workers, that this leader has heard of
         self._table = table
@@ -97,6 +102,11 @@ class Panel:
             self.seats[tag] = bitmaps.every(spec.fanout) << first
             self._rounds[tag] = msgspec.structs.replace(round_, spec=spec)
             first += spec.fanout
+
+    def hear(self, session: int, by_tag: dict[str, int], pools: tuple[tuple[int, int], ...]) -> None:
+        self.seated[session] = by_tag
+        singles = ((1 << place, by_tag[tag]) for place, tag in enumerate(self.seats))
+        self.seated_pools[session] = dict(pools or singles)
 
     def parts(self, need: Need) -> list[Part]:
         """`need` is the round's. Take them again after dealing."""
