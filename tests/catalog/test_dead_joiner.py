@@ -77,10 +77,10 @@ def test_such_a_node_is_given_replicas_again_only_once_it_has_restarted(monkeypa
 
 
 def test_a_node_that_is_short_of_disk_takes_a_replica_only_if_no_other_can(monkeypatch):
-    view = settle(add(founded("abc"), "d"))
-    short = next(node for node in "abcd" if node not in view.groups[0])
-    cluster = Watched(monkeypatch, layout.remove(add(view, "e"), "a"), broken="")
-    cluster.free_bytes[short] = 1 << 20
-    assert short not in cluster.run(20).groups[0]
-    cluster.view = layout.remove(cluster.view, "e")
-    assert short in cluster.run(20).groups[0]
+    view = add(founded("abc"), "d")
+    view.groups[3] = list("abd")
+    cluster = Watched(monkeypatch, view, broken="")
+    cluster.free_bytes["d"] = 1 << 20
+    assert cluster.run(20) == view
+    cluster.view = layout.remove(view, "a")
+    assert "a" not in cluster.run(20).nodes
