@@ -62,4 +62,4 @@ A test that wanted 14 tasks in a second at `rate=4` was replaced.
 A task that raises `Retry` runs again with no word from the leader, so what it spends each time is not bounded. That was found by reading.
 
 **Cost.** With a budget far off, 200 rounds of three waves took 12.5 s, with it or without. A round that needs a further attempt past the margin waits for a larger budget until its deadline.
-A periodic job whose schedule takes its whole rate seals short the earlier rounds that had no workers. The leader's CPU for the count was not measured.
+A periodic job whose schedule takes most of its rate seals short some or all of the earlier rounds that had no workers. The leader's CPU for the count was not measured.
