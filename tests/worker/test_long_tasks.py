@@ -31,7 +31,8 @@ def test_a_hung_call_times_out_and_so_does_a_task_that_waits_for_its_slot(gatewa
         gateway.send(tasks(1, 2, remaining_ms=90_000, expires_ms=90_000, extra=wire.Extra(timeout_ms=200)))
         rows = sorted([gateway.row(), gateway.row()])
     assert [row[:2] for row in rows] == [(1, wire.ERROR), (2, wire.ERROR)]
-    assert {row[2] for row in rows} <= {RAN, NEVER_BEGAN}  # the first may free its slot just in time
+    assert rows[0][2] == RAN
+    assert rows[1][2] in (RAN, NEVER_BEGAN)  # the first may free its slot just in time
 
 
 def test_a_task_that_never_began_is_not_said_to_have_run(gateway, profile):
