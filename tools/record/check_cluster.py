@@ -144,7 +144,8 @@ def logs(rec):
 
 
 def finished(rec):
-    if not rec.events["finished"] or not (rec.counts["receipts"] or len(rec.events["expect"]) > 100):
+    sums = sum(e["what"].endswith("arithmetic") for e in rec.events["expect"])  # that load logs no receipts
+    if not rec.events["finished"] or not (rec.counts["receipts"] or sums > 100):
         rec.flag("the run did not finish", rec.until)
 
 

@@ -100,6 +100,12 @@ def is_untrue(rec, o, runs, holder, own):
     return o["why"] not in ("cancelled", "late_share")
 
 
+def was_given_back(o, runs, told):
+    """A task was stopped with no result, and its worker ran the seat again, to an outcome of its own."""
+    is_run_again = runs and runs[-1]["t"] > o["t"] - 0.05 and any(later["t"] > o["t"] for later in told)
+    return o["why"] == "cancelled" and is_run_again
+
+
 def outcomes(rec):
     held = {}
     for (j, r), s in rec.seals.items():
@@ -119,10 +125,8 @@ def outcomes(rec):
             elif o["state"] == "counted":
                 if holder != (worker, seat, o["to"]):
                     rec.flag("R1 a receipt is not in its seal", o["t"], o, holder)
-            elif o["why"] == "cancelled" and runs and runs[-1]["t"] > o["t"] - 0.05:
-                rec.counts["seats that a worker was given back"] += (
-                    1  # the task that was stopped had no result
-                )
+            elif was_given_back(o, runs, some):
+                rec.counts["seats that a worker was given back"] += 1
             elif holder and holder[0] == worker:
                 rec.flag("R2 refused but counted", o["t"], o, story(rec, rec.seals[j, r]))
             elif is_untrue(rec, o, runs, holder, held.get((j, r, worker))):
