@@ -36,7 +36,7 @@ class Body(NamedTuple):
             start = step.positions and (step.positions.lineno, step.positions.col_offset)
             if step.opname in ("LOAD_ATTR", "LOAD_METHOD") and found[-1].operation == NAME:
                 found[-1].value.append(step.argval)
-            elif step.opname.startswith(_LOADS):
+            elif step.opname.startswith(_LOADS) and step.opname != "LOAD_FAST_AND_CLEAR":
                 name = step.argval[-1] if type(step.argval) is tuple else step.argval
                 found.append(Term(NAME, [name], start))
             elif step.opname not in ("PUSH_NULL", "PRECALL", "EXTENDED_ARG", "KW_NAMES"):

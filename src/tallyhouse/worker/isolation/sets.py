@@ -7,6 +7,8 @@ from typing import Any
 from tallyhouse.errors import Invalid
 from tallyhouse.worker.isolation.reading import NAME, Body, Reading, Term
 
+_STARTS_A_LOOP = "GET_ITER", "LOAD_FAST_AND_CLEAR"  # the second, in a comprehension on Python 3.15
+
 
 def check(reading: Reading) -> None:
     """A set of text has a new order in each run anyway. That matters only if the set-up has used the old."""
@@ -45,7 +47,7 @@ def _uses(body: Body) -> Iterator[tuple[str, Any, bool]]:
             outer, inner = (each.value[-1] if each.operation == NAME else "" for each in terms[at - 2 : at])
             is_listed = inner in ("list", "tuple") and terms[at + 1].operation == "CALL"
             is_numbered = inner == "enumerate" or "zip" in (outer, inner)
-            if is_listed or is_numbered or terms[at + 1].operation == "GET_ITER":
+            if is_listed or is_numbered or terms[at + 1].operation in _STARTS_A_LOOP:
                 is_numbered |= is_listed and _shows_places(terms[at - 1], terms[at + 2], terms)
                 yield ".".join(term.value), members, is_numbered
 
