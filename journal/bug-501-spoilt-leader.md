@@ -33,5 +33,4 @@ A digest cannot show what has had no effect on the state yet, nor a wrong entry 
 **Cost.** A field in link protocol 9. Each reply waits for a round trip and a follower's apply, which used to come after it, and a follower's waits for up to a beat.
 In two pairs of runs of `tools/time_panels.py` on four busy cores, that was within the noise: a lone round took 15 ms against 17, and 5,900 and 6,100 sealed a second against 4,300 and 6,100.
 A dispute takes a replay, a second copy of the state in memory, and an election.
-`test_a_shard_at_its_limits_keeps_its_leader` has since failed in both runs of CI, with one election too many. In two such elections on crowded cores, the leader neither was starved nor lost its quorum, so a follower may have stood too soon. Its first half failed in 1 of 24 runs on a quiet host, and in none of 24 on 0.7.0. The one failure that was read, on a crowded host, looked like a leader handing over as starved.
-Composing no entry in the step that applies a large one showed no gain, and was dropped. The cause is not traced.
+It may have made [bug 1124](bug-1124-large-entries-depose-a-leader.md) more likely.

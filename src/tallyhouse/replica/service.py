@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
+from functools import cached_property
 
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Stored
@@ -17,7 +18,7 @@ from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.anchor import Anchor
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.recent import RecentSeals
-from tallyhouse.replica.starvation import burden_s
+from tallyhouse.replica.starvation import LargeEntries, burden_s
 from tallyhouse.rounds import regrouping
 from tallyhouse.rounds.replicated.entry import FORMAT, Entry
 from tallyhouse.rounds.replicated.keeping.retention import Retention
@@ -149,7 +150,9 @@ class StoredShard(Shard):
 
     def propose(self, now: float) -> bytes | None:
         if self._coming_term is None:
-            return super().propose(now)
+            entry = super().propose(now)
+            self._large_entries.note(entry, now)
+            return entry
         if outage := self.anchor.outage(now):
             log.warning(
                 "by their wall clocks, all of the shard's machines were down for %.0f s; periodic jobs skip "
@@ -168,6 +171,7 @@ class StoredShard(Shard):
 
     def apply(self, entry: bytes, now: float) -> None:
         super().apply(entry, now)
+        self._large_entries.note(entry, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         if (term := self._coming_term) is not None:
             self._coming_term = None
@@ -186,7 +190,14 @@ class StoredShard(Shard):
         """An election would only add to an overload: every gateway and every reader would start afresh."""
         if self.leader and self.leader.overload.is_strained:
             return STRAIN_S
-        return burden_s(len(self.machine.open))
+        return self.burden_s()
+
+    def burden_s(self) -> float:
+        return max(burden_s(len(self.machine.open)), self._large_entries.burden_s)
+
+    @cached_property
+    def _large_entries(self) -> LargeEntries:
+        return LargeEntries()
 
     def wake_at(self) -> float:
         return super().wake_at() if self._coming_term is None else -math.inf

@@ -37,7 +37,7 @@ from tallyhouse.replica.round_errors import RoundErrors
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.sounding import Sounding
-from tallyhouse.replica.starvation import Starvation, burden_s
+from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
@@ -456,7 +456,7 @@ class ShardApp(App):
 
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disks.own_refusal
-        extra_s = self.replica.mesh.stalls.extra_s - 2 * burden_s(len(self.service.machine.open))
+        extra_s = self.replica.mesh.stalls.extra_s - 2 * self.service.burden_s()
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
         is_starved |= self._follows_a_pressed_leader and self._strain.is_saturated
         links = self.replica.mesh.links.items()

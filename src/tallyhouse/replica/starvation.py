@@ -2,6 +2,7 @@
 
 import math
 
+from tallyhouse.limits import MIB
 from tallyhouse.stalls import MOST_EACH_S
 
 STARVED_LEADER_S = 0.4  # of patience that its stalls have earned, at which a leader makes way,
@@ -12,11 +13,26 @@ ROUND_S = 5e-6  # for each further one,
 MOST_BURDEN_S = (
     0.4  # and at most, so that a frozen leader's rounds still seal within a second of their deadlines
 )
+LARGE_ENTRY_BYTES = 2 * MIB  # applying one and sending the next can fill a follower's timeout,
+LARGE_ENTRY_S = 0.15  # so they are a burden too, though one that still lets a starved leader make way,
+LARGE_ENTRY_MEMORY_S = 2.0  # until the stalls that they caused have faded
 
 
 def burden_s(open_rounds: int) -> float:
     """How much longer a leader's stalls are borne, since another would take seconds, then stall as much."""
     return round(min(MOST_BURDEN_S, max(0, open_rounds - LIGHT_ROUNDS) * ROUND_S), 2)
+
+
+class LargeEntries:
+    def __init__(self) -> None:
+        self.burden_s = 0.0
+        self._last_at = -math.inf
+
+    def note(self, entry: bytes | None, now: float) -> None:
+        """Call it for each that is applied, and at each chance to propose one."""
+        if entry and len(entry) >= LARGE_ENTRY_BYTES:
+            self._last_at = now
+        self.burden_s = LARGE_ENTRY_S if now - self._last_at < LARGE_ENTRY_MEMORY_S else 0.0
 
 
 class Starvation:
