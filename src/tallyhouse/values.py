@@ -25,6 +25,8 @@ import numpy as np
 from msgspec.msgpack import Ext
 from numpy.typing import NDArray
 
+from tallyhouse.dumps import check_whole, dump
+
 FLOAT, INT, BLOB = 1, 2, 3
 MAX_DEPTH = 64
 MAX_INT_BYTES = 512
@@ -181,12 +183,13 @@ def _lower(value: Any, depth: int) -> Any:
 
 def _lower_model(model: Any, depth: int) -> Any:
     """One of pydantic's. Its JSON form has text for dates and the like, but spoils bytes and infinities."""
-    fields = model.model_dump()
+    fields = dump(model)
+    check_whole(model, fields)
     try:
         return _lower(fields, depth)
     except TypeError as error:
         try:
-            as_json = model.model_dump(mode="json", exclude=_binary_places(fields))
+            as_json = dump(model, mode="json", exclude=_binary_places(fields))
             return _lower(_sendable(fields, as_json), depth)
         except ValueError:
             raise error from None

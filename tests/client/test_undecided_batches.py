@@ -139,3 +139,17 @@ def test_a_queued_rounds_version_gets_no_grade_that_may_be_anothers(shared, crew
         == seals_of(job, send(api, job, [12], version=name))[0].version
         == "r2"
     )
+
+
+@pytest.mark.parametrize("fate", ["stopped", "empty", "never submitted"])
+def test_a_round_that_got_no_version_names_none(shared, crew, release, fate):
+    job = panel(crew, deadline=60 if fate == "stopped" else 0.5)
+    job.submit(0, key="k")
+    if fate == "stopped":
+        eventually(lambda: job.info().opened)
+        job.cancel(["k"], running=True)
+    assert not job.seal(1).cancelled
+    release("r1", gives(1))
+    name = f"(as round {2 if fate == 'never submitted' else 1})"
+    Api(shared)("POST", ROUNDS, {"input": 0, "version": name}, 409, job=job.name)
+    Api(shared)("POST", JOB + "/batch", {"rounds": [{"input": 0}], "version": name}, 409, job=job.name)

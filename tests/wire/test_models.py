@@ -74,3 +74,48 @@ def test_dates_and_sets_go_beside_what_has_no_json_form(binary):
     scan = Scan(image=b"\xff", day=day, pages=[Grade(score=1, extra=[binary, day, {"a": binary}, {2, 1}])])
     page = {"score": 1.0, "verdict": "pass", "extra": [binary, "2020-01-02", {"a": binary}, [1, 2]]}
     assert encode(scan) == encode({"image": b"\xff", "day": 2020, "pages": [page]})
+
+
+class Reasoned(Grade):
+    reason: str
+
+
+class Panel(pydantic.BaseModel):
+    best: Grade | None = None
+    by_name: dict[str, list[Grade]] = {}
+    essays: list[Essay] = []
+
+
+@pytest.mark.parametrize("extra", [None, datetime.date(2020, 1, 2), [datetime.date(2020, 1, 2), b"\xff"]])
+def test_a_subclass_keeps_its_fields_where_its_base_is_declared(extra):
+    grade = Reasoned(score=1, reason="clear", extra=extra)
+    alone = decode(encode(grade))
+    sent = decode(encode(Panel(best=grade, by_name={"a": [grade]})))
+    assert sent["best"] == sent["by_name"]["a"][0] == alone and alone["reason"] == "clear"
+
+
+def test_a_subclass_that_pydantic_cannot_dump_whole_is_refused():
+    @dataclasses.dataclass
+    class Titled(Essay):
+        title: str = ""
+
+    class OfOldPydantic(Panel):
+        def model_dump(self, *, mode="python", exclude=None):
+            return super().model_dump(mode=mode, exclude=exclude)
+
+    class Advised(pydantic.BaseModel):
+        essays: list[pydantic.SerializeAsAny[Essay]]
+
+    with pytest.raises(TypeError, match=r"title.*SerializeAsAny\[Essay\]"):
+        encode(pydantic.RootModel[list[Panel]]([Panel(essays=[Essay("a"), Titled("b")])]))
+    with pytest.raises(TypeError, match=r"reason.*SerializeAsAny\[Grade\]"):
+        encode(OfOldPydantic(by_name={"a": [Reasoned(score=1, reason="")]}))
+    assert encode(OfOldPydantic(best=Grade(score=1))) == encode(Panel(best=Grade(score=1)))
+    assert decode(encode(Advised(essays=[Titled("b", title="t")])))["essays"][0]["title"] == "t"
+
+
+def test_what_a_subclass_leaves_out_on_purpose_stays_out():
+    class Private(Grade):
+        secret: str = pydantic.Field("s", exclude=True)
+
+    assert encode(Panel(best=Private(score=1))) == encode(Panel(best=Grade(score=1)))

@@ -44,4 +44,8 @@ async def _version_of(x: Exchange, job: JobInfo, number: int) -> str | None:
     page: Seals = await x.shard_of(job)(Cursor.of([number]).call(job.id, 1, 0.0), Seals)
     if page.seals and page.seals[0].cancelled:
         raise Conflict(has_no_version(number))
-    return page.seals[0].graded_by if page.seals else UNDECIDED
+    version = page.seals[0].graded_by if page.seals else UNDECIDED
+    if version == UNDECIDED and (page.seals or number > found.submitted):
+        fate = "ended with no version" if page.seals else "does not exist"
+        raise Conflict(f"round {number} {fate}, so it names none; name that of another round's seal")
+    return version
