@@ -8,7 +8,7 @@
 
 **Fix.** `limit` has no bound.
 
-**What is left.** A reply to the Python client holds 80 MiB, which is the full logs of some 200 shards.
+**What is left.** A reply to the Python client holds 80 MiB, which is the full logs of some 200 shards: `tests/known/test_1002_audit_of_many_shards.py`.
 
 **Test.** The last in `tests/teams/test_flooded_audit.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The front tries up to four shards.
 
-**What is left.** It gives the first refusal if a later job is deleted or refused meanwhile.
+**What is left.** It gives the first refusal if a later job is deleted or refused meanwhile: `tests/known/test_1003_refused_during_a_delete.py`.
 
 **Test.** The last in `tests/teams/test_reserves.py`.
 

@@ -13,7 +13,7 @@ Pinning shard 1 outright would have left a new node with none of the existing jo
 **Cost.** A cluster that lacks such a shard copies that shard's history once for each replica that moves. No format changes. A split that falls while those replicas move still blocks creates.
 
 **A name whose job was deleted across the split** was not free until that healed, since the catalog could not hear of it. The client now carries a signed question to the shard's side, and its answer back: `front/notes.py`.
-A deleted job stays deleted, so a late note has none of bug 178's risks. It costs a field in link protocol 9. `test_companion.py` and `tests/front/test_splits.py` show it. One HTTP request reaches one node, so it still waits.
+A deleted job stays deleted, so a late note has none of bug 178's risks. It costs a field in link protocol 9. `test_companion.py` and `tests/front/test_splits.py` show it. One HTTP request reaches one node, so it still waits: `tests/known/test_550_deleted_name_over_http.py`.
 
 **What no fix can do.**
 - A stream is silent while its node is frozen, or cut off from its reader: see [bug 188](bug-188-frozen-stream.md) and `tests/known/test_188_frozen_stream.py`.
