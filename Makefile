@@ -31,14 +31,17 @@ SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py
 LONE_TEST := tests/promises/test_faults.py::test_a_wave_of_silence_then_nearly_all_then_a_new_fleet
 # It times one search of a large heap, which a busy neighbour slows.
 COLLECTION_TESTS := tests/node/test_collections.py
+# It counts the calls that a provider refuses by the clock, which a busy neighbour bunches together.
+PACED_TEST := tests/client/test_providers.py::test_a_rate_limit_gives_a_slower_run_with_full_panels_and_says_why
 test-speed: .venv/.dev
 	$(BIN)/$(PYTEST) -n $(call one_for_each,5) -m slow $(SPEED_TESTS)
 	$(BIN)/$(PYTEST) $(LONE_TEST)
 	$(BIN)/$(PYTEST) $(COLLECTION_TESTS)
+	$(BIN)/$(PYTEST) $(PACED_TEST)
 
 # These run real processes, with cores to spare.
 test-processes: .venv/.dev
-	$(BIN)/$(PYTEST) -n $(SPARING) -m "slow and not idle" --deselect $(LONE_TEST) \
+	$(BIN)/$(PYTEST) -n $(SPARING) -m "slow and not idle" --deselect $(LONE_TEST) --deselect $(PACED_TEST) \
 		$(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) $(COLLECTION_TESTS) $(EXAMPLE_TESTS) tests/known)
 
 # These wait for minutes, and need almost no CPU.
@@ -88,7 +91,9 @@ build/examples/.built: $(SOURCE) requirements.txt
 # The tests of what runs in users' programs, on a recent Python from conda-forge. It needs micromamba.
 NEWEST_PYTHON ?= 3.15
 test-newest: build/newest/.built
-	build/newest/python/bin/$(PYTEST) -n $(SPARING) tests/client tests/worker $(addprefix --ignore ,$(SPEED_TESTS))
+	build/newest/python/bin/$(PYTEST) -n $(SPARING) tests/client tests/worker --deselect $(PACED_TEST) \
+		$(addprefix --ignore ,$(SPEED_TESTS))
+	build/newest/python/bin/$(PYTEST) $(PACED_TEST)
 
 build/newest/.built: $(SOURCE)
 	@$(COPY_SOURCE)
