@@ -72,6 +72,24 @@ def test_a_result_in_time_stands_though_the_next_handler_blocks_the_loop(gateway
         assert gateway.row() == (1, values.INT, 1)
 
 
+@pytest.mark.parametrize("handler", ["grade", "lambda task: grade(task)"])
+@pytest.mark.parametrize("has_thread", [False, True])
+def test_a_result_does_not_wait_for_code_that_blocks_the_loop_next(gateway, profile, handler, has_thread):
+    body = f"""
+        async def grade(task):
+            loop = asyncio.get_running_loop()
+            if {has_thread}:
+                await asyncio.wait([loop.run_in_executor(None, time.sleep, 99)], timeout=0.01)
+            loop.call_soon(time.sleep, 99)
+            return 1
+        worker.handler("h")({handler})
+    """
+    with script(profile, body):
+        gateway.accept()
+        gateway.send(tasks(1, **LONG, lull_ms=90_000))
+        assert gateway.row() == (1, values.INT, 1)
+
+
 BLOCKS = "time.sleep(1 if task.round == 1 else 99)"
 WAITS = {
     "for the event loop": (

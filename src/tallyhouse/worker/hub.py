@@ -55,12 +55,8 @@ class Mailbox:
         else:
             self.post(function, *args)
 
-    def wait(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        """Run it on the loop, and block until it is done."""
-        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result()
-
     async def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        """The same from another loop. Cancelling the wait does not stop it."""
+        """Run it on the loop, from another. Cancelling the wait does not stop it."""
         return await asyncio.shield(
             asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, self.loop))
         )

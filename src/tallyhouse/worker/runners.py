@@ -4,7 +4,7 @@ import asyncio
 import threading
 from _queue import SimpleQueue  # gevent replaces that of `queue` with one that cannot wake another thread
 from collections.abc import Coroutine
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, Protocol, cast
@@ -68,27 +68,35 @@ class Coroutines:
 
     def _spawn(self, task: Task, finish: Finish) -> None:
         calls = ThreadCalls()
-        self._running[task] = running = self._hub.app.loop.create_task(self._run(task, calls))
-        running.add_done_callback(partial(self._returned, task, finish, calls))
+        self._running[task] = running = self._hub.app.loop.create_task(self._run(task, finish, calls))
+        running.add_done_callback(partial(self._ended, task, finish, calls))
 
-    async def _run(self, task: Task, calls: ThreadCalls) -> Result:
+    async def _run(self, task: Task, finish: Finish, calls: ThreadCalls) -> Result:
+        """The result goes from here, since other code may block the loop before any callback runs."""
         thread_calls.set(calls)
         current_task.set(task)
         task.begin()
         result = task.returned = await call_async(self._handler, task)
+        if calls:  # which of them keep the slot is known only once this has ended
+            self._hub.io.post(finish, task, result, False)
+        else:
+            self._finish(task, finish, calls, result)
         return result
 
-    def _returned(
-        self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]
-    ) -> None:
-        del self._running[task]
-        self._hub.on_app_loop.discard(task)
+    def _ended(self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]) -> None:
+        if self._running.get(task) is not running:
+            return
         if running.cancelled():
             result = INTERRUPTED
         elif (error := running.exception()) is not None:
             result = INTERRUPTED if is_the_programs(error) else of_exception(error)
         else:
             result = running.result()
+        self._finish(task, finish, calls, result)
+
+    def _finish(self, task: Task, finish: Finish, calls: ThreadCalls, result: Result) -> None:
+        del self._running[task]
+        self._hub.on_app_loop.discard(task)
         _finish_after(self._hub, calls, task, finish, result)
 
     def _cancel(self, task: Task) -> None:
@@ -156,13 +164,17 @@ class Threads:
             else:
                 task.is_deaf = True
                 task.begin()
-                result = task.returned = call_plain(self._handler, partial(self._wait, task, calls), task)
+                awaiting = partial(self._wait, task, finish, calls)
+                result = task.returned = call_plain(self._handler, awaiting, task)
             self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)
 
-    def _wait(self, task: Task, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]) -> Result:
-        """For an async handler behind a plain decorator."""
+    def _wait(
+        self, task: Task, finish: Finish, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]
+    ) -> Result:
+        """For an async handler behind a plain decorator. Its result goes as in `Coroutines._run`."""
+        returned: Future[Result] = Future()
 
         async def run() -> Result:
             thread_calls.set(calls)
@@ -171,13 +183,19 @@ class Threads:
             if task.cancelled:
                 self._cancel(task)
             try:
-                return await handling
+                result = await handling
             finally:
                 del self._awaited[task]
+            if calls:
+                self._hub.io.post(finish, task, result, False)
+            else:
+                returned.set_result(result)
+            return result
 
         self._hub.on_app_loop.add(task)
         try:
-            return self._hub.app.wait(run())
+            ended = asyncio.run_coroutine_threadsafe(run(), self._hub.app.loop)
+            return wait([returned, ended], return_when=FIRST_COMPLETED).done.pop().result()
         finally:
             self._hub.on_app_loop.discard(task)
 

@@ -1,0 +1,13 @@
+# Bug 1260: an async handler's result waited while the next handler blocked the loop
+
+**Found by** the work on [bug 813](bug-813-leads-from-a-crowded-host.md), which mended it only for a job with a `task_timeout`.
+
+**How it showed.** A handler returned in time, and its result stayed in the worker for as long as other code blocked the event loop. It could miss its round.
+
+**Cause.** The result was handed on by a callback, which runs in the loop's next turn.
+
+**Fix.** It is handed on in the step in which the handler returns, also behind a plain decorator. If the handler has calls on threads, only its slot waits for the next turn.
+
+**Test.** `test_a_result_does_not_wait_for_code_that_blocks_the_loop_next` in `tests/worker/test_long_tasks.py`.
+
+**Cost.** A handler that leaves a call on a thread in the background may cost one more frame. Speed is not measured.
