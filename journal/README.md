@@ -572,5 +572,6 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1041](bug-1041-drain-waited-for-a-dead-relay.md) | A draining worker waited for a dead relay, and lost its last save and spend |
 | [1042](bug-1042-last-reply-with-no-newline.md) | A command's last reply was dropped if it had no newline |
 | [1260](bug-1260-result-behind-a-blocked-loop.md) | An async handler's result waited while the next handler blocked the loop |
+| [1261](bug-1261-stall-at-the-end-of-a-drain.md) | A short stall of the gateways at a drain's end lost saves and spend |
 | [1100](bug-1100-panel-matched-with-some-workers.md) | A panel was matched with only some of its workers, and lost seats |
 | [1124](bug-1124-large-entries-depose-a-leader.md) | Large entries cost a sound leader its lead |

@@ -5,7 +5,7 @@ import json
 import queue
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
@@ -140,6 +140,39 @@ def test_a_drain_takes_its_last_notes_to_another_node_if_its_own_confirms_none(g
         served.get_loop().call_soon_threadsafe(served.cancel)
         other.accept(welcome(nodes, notes=True))
         assert notes_before(other, wire.RELEASED) == ("last", 5)
+
+
+def saved_before_release_after_a_stall(gateway):
+    """How many of 32 seats are, when the node reads nothing until its worker's wait for answers is over."""
+    began, saved, in_order = queue.Queue(), set(), []
+
+    async def handler(task):
+        task.save(bytes(60_000))
+        began.put(task)
+        await asyncio.sleep(99)
+
+    with serving(worker := worker_of(gateway, handler, slots=32, grace=0)):
+        gateway.accept(WELCOME)
+        gateway.send(tasks(*range(1, 33), **LONG))
+        for _ in range(32):
+            began.get(timeout=10)
+        worker.drain()
+        time.sleep(1.5)  # its beats go on, and would reset a closed connection
+        with suppress(ConnectionError, EOFError):
+            while len(in_order) < 32:
+                origin, kind, blob = gateway.row()
+                if kind == wire.RELEASED:
+                    in_order.append(origin in saved)
+                elif origin:  # and not a probe
+                    saved.add(origin)
+                    with suppress(ConnectionError):  # a copy may outlast the worker
+                        gateway.send(frame(wire.NOTED, pack([(decode(blob, type=wire.Note).serial, "")])))
+    return sum(in_order)
+
+
+def test_a_drain_keeps_its_connection_open_for_unconfirmed_saves_in_its_time_to_close(gateway, monkeypatch):
+    monkeypatch.setattr("tallyhouse.worker.session.CLOSE_S", 30)
+    assert saved_before_release_after_a_stall(gateway) == 32
 
 
 @pytest.mark.parametrize("seed", range(5))

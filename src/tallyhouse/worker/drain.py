@@ -58,6 +58,20 @@ class Drain:
                 break
         self._give_up([task for task in self._core.tasks.values() if not task.row])
         await self._wait_for_last_answers()
+
+    async def part(self, wait_s: float, send_all: Callable[[], None]) -> None:
+        """After `run`. Unconfirmed notes get the time that is kept for closing.
+
+        A closed socket drops what it has yet to deliver as soon as its node writes to it.
+        """
+        until = min(monotonic(), self._end_at) + wait_s
+        if self._owes_notes:
+            send_all()
+        while self._owes_notes and monotonic() < until:
+            await asyncio.sleep(LAST_POLL_S)
+        if self._owes_notes:
+            name = self._core.hello.name
+            self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
         self._hand_back(lambda _: True)
 
     async def _wait_for_last_answers(self) -> None:
@@ -79,9 +93,6 @@ class Drain:
             if now < end_at - QUIET_S:
                 self._move_if_unanswered(now)
             await asyncio.sleep(LAST_POLL_S)
-        if self._owes_notes:
-            name = self._core.hello.name
-            self._hub.warn("worker %r is leaving before its last saves or spend were confirmed", name)
 
     def _move_if_unanswered(self, now: float) -> None:
         if any(map(self._is_cleaning_up, self._parting)):

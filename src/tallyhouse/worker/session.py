@@ -30,6 +30,7 @@ from tallyhouse.worker.task import LocalHost, Task, TaskNote
 
 BEHIND_S = 1.0  # for which saves may wait for their turns without a warning
 CLOSE_S = 0.2
+LEAST_CLOSE_S = 0.02  # of that, which no wait for notes may take
 COMPLAINT_GAP_S = 10.0
 PROBE_POLL_S = 1.0
 
@@ -127,23 +128,30 @@ class Session:
 
     async def _wind_down(self) -> None:
         await self._drain.run()
+        closed_by = monotonic() + CLOSE_S
+        await self._drain.part(CLOSE_S - LEAST_CLOSE_S, self._send_all)
         self._left, self._host.listener = True, None
         if unanswered := len(self._core.tasks):
             self._hub.warn(
                 "worker %r is leaving with %d results unanswered", self._core.hello.name, unanswered
             )
         if self._transport is not None and not self._transport.is_closing():
-            self._write(self._transport, self._core.flush(monotonic(), is_last=True))
+            self._send_all()
             self._transport.close()
             self._transport = None
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._connection.closed.wait(), CLOSE_S)
+                async with asyncio.timeout(max(LEAST_CLOSE_S, closed_by - monotonic())):
+                    await self._connection.closed.wait()
+
+    def _send_all(self) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._write(self._transport, self._core.flush(monotonic(), is_last=True))
 
     def _move(self) -> None:
         """Dial another node. This connection stays open, since a slow node may yet read its last notes."""
         transport, welcome = self._transport, self._core.welcome
         if transport and not transport.is_closing() and welcome and len(welcome.nodes) > 1:
-            self._write(transport, self._core.flush(monotonic(), is_last=True))
+            self._send_all()
             transport.pause_reading()
             self._left_open, self._transport, self._core.hangup = transport, None, Moved([])
             self._connection.closed.set()
