@@ -6,8 +6,10 @@
 
 **Cause.** The result was handed on by a callback, which runs in the loop's next turn.
 
-**Fix.** It is handed on in the step in which the handler returns, also behind a plain decorator. If the handler has calls on threads, only its slot waits for the next turn.
+**Fix.** It is handed on in the step in which the handler returns, also behind a plain decorator.
+
+**Guessed wrongly.** At first a handler with calls on threads kept its slot until the next turn. Its result could then leave before the slot was free, even if those calls were in the background.
 
 **Test.** `test_a_result_does_not_wait_for_code_that_blocks_the_loop_next` in `tests/worker/test_long_tasks.py`.
 
-**Cost.** A handler that leaves a call on a thread in the background may cost one more frame. Speed is not measured.
+**Cost.** None is known. Speed is not measured.

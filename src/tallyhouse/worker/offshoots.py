@@ -33,6 +33,10 @@ class ThreadCalls(dict[Future[None], Awaiters]):
     """One handler's. Each is here until its thread returns."""
 
     has_failed = False  # a call or a task of the handler's, at which `gather` stops waiting for the rest
+    returning: asyncio.Task[Any] | None = None  # the handler's own task, from its last step on
+
+    def goes_on(self, task: asyncio.Task[Any]) -> bool:
+        return not task.done() and task is not self.returning
 
 
 @dataclass
@@ -78,8 +82,8 @@ def left_running(calls: ThreadCalls) -> list[Future[None]]:
         call
         for call, (future, caller, lineage) in calls.copy().items()
         if not any(
-            _is_in_background(each, calls.has_failed)
-            for each in (lineage if caller and not caller.done() else (*lineage, future))
+            _is_in_background(each, calls)
+            for each in (lineage if caller and calls.goes_on(caller) else (*lineage, future))
         )
     ]
 
@@ -139,17 +143,17 @@ def _note_waits(future: asyncio.Future[Any]) -> None:
     add(forget)
 
 
-def _is_in_background(future: asyncio.Future[Any], has_failed: bool) -> bool:
+def _is_in_background(future: asyncio.Future[Any], calls: ThreadCalls) -> bool:
     is_ending = future.done() or (isinstance(future, asyncio.Task) and future.cancelling())
     waits = list(getattr(future, _WAITS, {}).values())
-    return not is_ending and not any(_is_the_handlers(each, has_failed) for each in waits)
+    return not is_ending and not any(_is_the_handlers(each, calls) for each in waits)
 
 
-def _is_the_handlers(wait: Wait, has_failed: bool) -> bool:
+def _is_the_handlers(wait: Wait, calls: ThreadCalls) -> bool:
     """No task can end while it waits. If one has, and nothing cut this wait short, it was never awaited."""
-    if wait.by and not wait.by.done():
+    if wait.by and calls.goes_on(wait.by):
         return not _is_left_alone(wait.by)
-    return has_failed or wait.is_given_up
+    return calls.has_failed or wait.is_given_up
 
 
 def _is_left_alone(task: asyncio.Task[Any]) -> bool:

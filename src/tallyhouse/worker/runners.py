@@ -77,10 +77,8 @@ class Coroutines:
         current_task.set(task)
         task.begin()
         result = task.returned = await call_async(self._handler, task)
-        if calls:  # which of them keep the slot is known only once this has ended
-            self._hub.io.post(finish, task, result, False)
-        else:
-            self._finish(task, finish, calls, result)
+        calls.returning = asyncio.current_task()
+        self._finish(task, finish, calls, result)
         return result
 
     def _ended(self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]) -> None:
@@ -164,15 +162,12 @@ class Threads:
             else:
                 task.is_deaf = True
                 task.begin()
-                awaiting = partial(self._wait, task, finish, calls)
-                result = task.returned = call_plain(self._handler, awaiting, task)
+                result = task.returned = call_plain(self._handler, partial(self._wait, task, calls), task)
             self._busy.remove(task)
             _finish_after(self._hub, calls, task, finish, result)
         self._queue.put(None)
 
-    def _wait(
-        self, task: Task, finish: Finish, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]
-    ) -> Result:
+    def _wait(self, task: Task, calls: ThreadCalls, handling: Coroutine[Any, Any, Result]) -> Result:
         """For an async handler behind a plain decorator. Its result goes as in `Coroutines._run`."""
         returned: Future[Result] = Future()
 
@@ -186,10 +181,8 @@ class Threads:
                 result = await handling
             finally:
                 del self._awaited[task]
-            if calls:
-                self._hub.io.post(finish, task, result, False)
-            else:
-                returned.set_result(result)
+            calls.returning = asyncio.current_task()
+            returned.set_result(result)
             return result
 
         self._hub.on_app_loop.add(task)
