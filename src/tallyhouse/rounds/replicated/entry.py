@@ -7,6 +7,7 @@ from msgspec.msgpack import Decoder
 
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.model.slowdown import Slowdown
 from tallyhouse.rounds.replicated.records import seal_decoder
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Queued, SeatLog
 from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
@@ -146,6 +147,7 @@ class Entry(Struct, array_like=True):
     alike: dict[int, Alike] = {}  # by place in `seals`
     digest: int | None = None  # of the leader's state before this entry: see rounds/agreement.py
     reinstated: list[Record] = []  # stored before all others: see replica/history/reinstating.py
+    slowdowns: dict[int, Slowdown | None] = {}  # that have changed, by job
 
     def all_seals(self) -> list[SealRecord]:
         return [*self.seals, *(seal for alike in self.alike.values() for seal in alike.records())]

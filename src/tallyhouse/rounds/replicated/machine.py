@@ -169,6 +169,8 @@ class Machine:
             self._pass_outage(entry.outage)
         if entry.shelved:
             self._shelve(entry.shelved)
+        for job_id in filter(self.jobs.__contains__, entry.slowdowns):
+            self.jobs[job_id].slowdown = entry.slowdowns[job_id]
         self._retire_due()
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         if entry.format > 6:

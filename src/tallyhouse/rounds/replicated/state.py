@@ -13,6 +13,8 @@ from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.model.slowdown import Slowdown
+from tallyhouse.rounds.replicated.keeping.lifetimes import Lifetimes
 from tallyhouse.rounds.replicated.spooling.spool import Spool
 from tallyhouse.rounds.replicated.stamps import Stamps
 from tallyhouse.rounds.replicated.versions.failing import Failing
@@ -98,14 +100,6 @@ class Stretch(Struct, frozen=True, array_like=True, gc=False):
     lists_until: float
 
 
-class Lifetimes(Struct, frozen=True, array_like=True, gc=False):
-    """The longest that a job's earlier definitions keep the records of rounds up to `last`."""
-
-    last: int = 0
-    seals_s: float = 0.0
-    lists_s: float = 0.0
-
-
 class Job(Struct, array_like=True):
     id: int
     name: str
@@ -161,6 +155,7 @@ class Job(Struct, array_like=True):
     failing: tuple[Failing, ...] = ()  # since format 9
     unchosen: tuple[Run, ...] = ()  # likewise
     last_of_unknown_keep: int = 0  # rounds up to this one may have opened with any
+    slowdown: Slowdown | None = None  # since format 9
 
     @property
     def submitted(self) -> int:

@@ -1,6 +1,6 @@
 """Holds submitted inputs to their job's `rate`, and to its throttle, and says why.
 
-A job has a throttle only from its first trouble. None is logged, so a new leader learns them again.
+A job has a throttle only from its first trouble. Its rate is logged, and a new leader goes on at that.
 """
 
 import bisect
@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 
 from tallyhouse.model.outcome import Code
+from tallyhouse.model.slowdown import Slowdown
 from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.rounds.leading.closing.samples import end_of_error
 from tallyhouse.rounds.leading.open_rounds import OpenRound
@@ -39,6 +40,16 @@ class Throttles:
         self.behind: set[int] = set()  # jobs whose open rounds have seats held back: see late_seats.py
         self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
         self._tidied_at = -math.inf
+        for job in machine.jobs.values():
+            if job.slowdown:
+                self._throttle(job).resume(job.slowdown, machine.clock)
+        self._logged = set(self._by_job)  # the jobs that may have a slowdown in the log
+
+    def unlogged(self) -> dict[int, Slowdown | None]:
+        jobs = list(filter(None, map(self._machine.jobs.get, sorted(self._logged | self._by_job.keys()))))
+        now = {job_id: throttle.slowdown for job_id, throttle in self._by_job.items()}
+        self._logged = {job.id for job in jobs if job.slowdown or now.get(job.id)}
+        return {job.id: now.get(job.id) for job in jobs if job.slowdown != now.get(job.id)}
 
     def slowed_jobs(self, viewer: Viewer) -> int:
         jobs = filter(None, map(self._machine.jobs.get, self._by_job))
@@ -77,6 +88,8 @@ class Throttles:
         if throttle := self._by_job.get(job_of(round_.key)):
             answered = table.fresh | table.failures.get(Code.ABSTAINED, 0)
             throttle.note_answers(round_.number, _parts(open_round), answered, clock)
+            if answered:
+                throttle.silence.answered(clock - round_.started, clock)
 
     def is_slowed(self, job_id: int) -> bool:
         return job_id in self._by_job and not self._by_job[job_id].is_free
@@ -89,6 +102,7 @@ class Throttles:
         for key, quiet in rounds.items() if self._by_job else ():
             if (throttle := self._by_job.get(job_of(key))) and quiet.bundle.spec.every is None:
                 throttle.note_answers(quiet.round.number, [quiet.bundle.seats], quiet.fresh, clock)
+                throttle.silence.answered(clock - quiet.round.started, clock)
         keys = sorted(rounds)
         while keys:  # each job's latest
             if (round_ := rounds[keys[-1]].round).spec.every is None:
@@ -144,12 +158,14 @@ class Throttles:
     def _note_trouble(
         self, open_round: OpenRound, refused: Bitmap, failed: Bitmap, error: str | bytes, clock: float
     ) -> None:
-        job = self._machine.jobs[job_of(open_round.round.key)]
-        if job.id not in self._by_job:
-            self._by_job[job.id] = Throttle(job.spec.fanout, job.opened, partial(self._rounds_since, job))
-        throttle = self._by_job[job.id]
+        throttle = self._throttle(self._machine.jobs[job_of(open_round.round.key)])
         throttle.note_trouble(open_round.round.number, _parts(open_round), refused, failed, clock)
         throttle.error = error or throttle.error
+
+    def _throttle(self, job: Job) -> Throttle:
+        if job.id not in self._by_job:
+            self._by_job[job.id] = Throttle(job.spec.fanout, job.opened, partial(self._rounds_since, job))
+        return self._by_job[job.id]
 
     def _rounds_since(self, job: Job, since: float) -> int:
         """A round stays in memory for some seconds after its seal, which is long enough."""

@@ -4,7 +4,8 @@ import math
 from itertools import pairwise
 
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.replicated.state import Job, Lifetimes, Round, Stretch
+from tallyhouse.rounds.replicated.keeping.lifetimes import Lifetimes
+from tallyhouse.rounds.replicated.state import Job, Round, Stretch
 
 SPARE_S = 1.0  # by which a round may miss its deadline, and the guesses behind it still hold
 MOST_STRETCHES = 16  # of one job. With more, the two that are closest in time become one.

@@ -1,0 +1,26 @@
+# Bug 1220: a stall made a slowed job call its provider in a burst
+
+**Found by** the project's own `test_a_rate_limit_gives_a_slower_run_with_full_panels_and_says_why`, on a crowded host: 1,527 refusals, where it allows under 300.
+
+**How it showed.** That run left no timeline. Pausing the nodes' processes for 0.05 to 0.8 s at a time gave as many, and so did one stall of the handlers.
+
+**Causes.**
+
+- A pause of about 0.2 s changes a shard's leader. The next one knew no rate, and filled every free slot.
+- A slowed job went on starting tasks at stalled workers, and raised its rate since none was refused. They then all called together.
+
+**Fix.** The rate is logged, in shard format 9, and a new leader goes on at it. A slowed job whose answers are overdue starts one round a second until it hears from any task, and its rate does not grow meanwhile.
+
+| Refusals on real processes | Before | After |
+| --- | --- | --- |
+| Paused nodes, 8 runs | 215 to 2,159, with only the second fix | 54 to 259 |
+| Handlers stalled for 1.9 s once the job had slowed, one run | 951 | 112 |
+
+**Wrong guess.** The second cause was first taken for the only one. Timelines then showed the job's reason vanishing before each burst.
+
+**Test.** `tests/seats/test_stalls_at_a_limit.py`.
+
+**What is left.** A stall of the handlers alone before the first refusal still costs thousands: that is [bug 302](bug-302-refusals-on-a-busy-host.md).
+In four of the eight runs with paused nodes, 3 to 20 of 1,000 accepted calls were made twice. Promise 1 allows that, and the first test does not. It happened before too, and was not traced.
+
+**Cost.** A slowed job whose tasks all become much longer starts one round a second until the first ends. An entry has about 50 bytes more for each job whose rate has changed. Speed was not measured.

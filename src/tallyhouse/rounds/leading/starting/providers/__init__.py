@@ -1,0 +1,1 @@
+"""What a throttle learns of the service behind a handler."""
