@@ -402,6 +402,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [300](bug-300-seals-before-the-news.md) | `map` gave sound rows as short when an outage failed the last of its rounds |
 | [301](bug-301-poison-among-unknown-seats.md) | On a busy host, the inputs that ran beside a poison input stayed short |
 | [302](bug-302-refusals-on-a-busy-host.md) | On an overloaded host, a rate limit costs more refused calls |
+| [1220](bug-1220-rate-lost-in-a-stall.md) | A stall made a slowed job call its provider in a burst |
 | [310](bug-310-low-count-after-an-outage.md) | Just after an outage, the live count was a fraction of the fleet |
 | [311](bug-311-second-seats-behind-relays.md) | After a relay changed gateway, one seat was run by worker after worker |
 | [312](bug-312-a-fault-every-three-seconds.md) | With a node fault every 3 s, a seat stays unknown beside an idle worker |
