@@ -20,7 +20,8 @@
 
 **Test.** `tests/seats/test_stalls_at_a_limit.py`.
 
-**What is left.** A stall of the handlers alone before the first refusal still costs thousands: that is [bug 302](bug-302-refusals-on-a-busy-host.md).
+**What is left.** With six copies of that run on four busy cores, 6 of 12 still had over 300 refusals. Their jobs slowed only a second after the first.
+A stall of the handlers alone before the first refusal still costs thousands: that is [bug 302](bug-302-refusals-on-a-busy-host.md).
 In four of the eight runs with paused nodes, 3 to 20 of 1,000 accepted calls were made twice. Promise 1 allows that, and the first test does not. It happened before too, and was not traced.
 
 **Cost.** A slowed job whose tasks all become much longer starts one round a second until the first ends. An entry has about 50 bytes more for each job whose rate has changed. Speed was not measured.
