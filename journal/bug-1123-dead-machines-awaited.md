@@ -14,6 +14,13 @@ Only the end of each one's output was kept, so some violations may be of other k
 The audit allows 2 s and the patience from a death. A worker that died just before its relay was killed is awaited too.
 
 **Not done.** Undoing that fix would bring back a wrong winner, where this costs only time and status.
-An untried way is to end the wait of all a relay's workers once 2.1 s have passed and none of them has reached any node.
+
+**Weighed and not built:** ending the wait of all a relay's workers once 2.1 s have passed and none of them has reached any node.
+
+- By `timers.py`, a frozen relay's worker is back after 2.1 s, or after 3 s if it dials a frozen node first. All the workers of a small relay may do so.
+- A machine whose link is full for 2.5 s reaches no node either. Both keep their seats today, as seats.md promises, and would lose them.
+- The wait starts when the relay's next report was due, and ends only when every gateway has reported past it. The audit's 2.2 s leaves 0.1 s for both.
+
+One run with 4,000 workers and 50 jobs of 1,000 seats, on five cores and without TLS, had no violation, and every round was complete. So that size cannot test a fix.
 
 **Test.** `tests/known/test_1123_dead_machines.py`.
