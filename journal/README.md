@@ -567,6 +567,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1003](bug-1003-refused-beside-idle-shards.md) | A periodic job was refused while other shards had room |
 | [1240](bug-1240-subclass-fields-dropped.md) | A pydantic model dropped the fields of a subclass that it held |
 | [1241](bug-1241-version-of-a-stopped-round.md) | `(as round N)` took any version if that round got none |
+| [1242](bug-1242-iterable-sent-empty.md) | A pydantic model's `Iterable` field was sent empty |
 | [1004](bug-1004-recover-waits-for-a-new-node.md) | `recover` refused because of a sound new node |
 | [1065](bug-1065-intervals-as-bytes.md) | Parquet intervals reached the handler as bytes |
 | [1040](bug-1040-held-up-save-undid-a-later-one.md) | A save that the network held up undid a later worker's |

@@ -10,7 +10,9 @@ A new node whose disk was too small lost its replicas after 15 s, and was given 
 **Fix.** A node that is joining or founding a group must have a link to that replica. One that fails for 15 s is passed over for ten minutes, or until it restarts. So is one that is short of disk.
 Either still takes a leaving node's replica if no other can. `status` calls such a joiner recovering.
 
-**What is left.** A new leader of the catalog tries such a node once more: `tests/known/test_1001_spare_tried_again.py`. A node with no replica raises no alarm for its disk. It passes `/readyz`, as does one that can write its log but not its history.
+**What is left.** A new leader of the catalog tries such a node once more: `tests/known/test_1001_spare_tried_again.py`. Only its own status shows the full disk of a node with no replica.
+
+**Readiness.** Such a node passed `/readyz`, as did one that could write its log but not its history, since only a failed write of a log counted. Both now fail it: `tests/front/test_full_disks.py`.
 
 **Test.** `tests/catalog/test_dead_joiner.py`.
 

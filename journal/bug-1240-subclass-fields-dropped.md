@@ -10,6 +10,6 @@
 
 **Tried and dropped.** `serialize_as_any` covers both, but skips a field's `PlainSerializer`, which would change other inputs in silence.
 
-**Test.** The last three in `tests/wire/test_models.py`. No older pydantic was run: a model with its own `model_dump` stands for one.
+**Test.** Those on subclasses in `tests/wire/test_models.py`. No older pydantic was run: a model with its own `model_dump` stands for one.
 
 **Cost.** Such inputs have changed, so their stored keys conflict. Each model is walked once more. Not measured.

@@ -1,11 +1,96 @@
-"""Dumps a pydantic model whole. By default, pydantic gives a part only the fields of its declared class."""
+"""Dumps a pydantic model whole.
 
+By default, pydantic gives a part only the fields of its declared class, and a dump uses up an `Iterable`.
+"""
+
+import contextlib
 import dataclasses
+import threading
 from collections import deque
-from typing import Any
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any, NoReturn
+
+_LEAVES = frozenset({type(None), bool, int, float, str, bytes})
+_PLAIN_MODULES = "builtins", "itertools", "pydantic_core._pydantic_core", __name__  # of mere iterators
+_reading = threading.RLock()  # threads may share a model
+
+Put = Callable[[Any], None]
+
+
+class _Replay(Iterator[Any]):
+    """Starts again once it has ended, since a model may hold one part twice."""
+
+    def __init__(self, items: list[Any]) -> None:
+        self._items, self._rest = items, iter(items)
+
+    def __next__(self) -> Any:
+        for item in self._rest:
+            return item
+        self._rest = iter(self._items)
+        raise StopIteration
 
 
 def dump(model: Any, **options: Any) -> Any:
+    """Its iterators become lists, and the model is left with unread ones."""
+    if not any(_iterators(model, set())):
+        return _dump(model, options)
+    with _reading, contextlib.ExitStack() as restore:
+        _rewind(model, set(), restore)
+        return _listed(_dump(model, options))
+
+
+def _rewind(part: Any, seen: set[int], restore: contextlib.ExitStack) -> None:
+    for iterator, put in list(_iterators(part, seen)):
+        try:
+            items = list(iterator)
+        except ValueError as error:  # pydantic checks the items only now
+            put(iter(partial(_refuse, str(error)), None))  # or the rest would pass for all
+            _refuse(str(error))
+        put(_Replay(items))
+        restore.callback(put, iter(items))
+        _rewind(items, seen, restore)
+
+
+def _iterators(part: Any, seen: set[int]) -> Iterator[tuple[Iterator[Any], Put]]:
+    """Each that it holds, with a way to replace that."""
+    if id(part) in seen:
+        return
+    seen.add(id(part))
+    items: Any
+    put: Any
+    if isinstance(part, dict | list | deque):
+        items, put = part.items() if isinstance(part, dict) else enumerate(part), part.__setitem__
+    elif isinstance(part, tuple):
+        items, put = enumerate(part), lambda *_: _refuse("it is in a tuple; use a list for either")
+    else:
+        items = ((name, _stored(part, name)) for name in _fields(type(part)))
+        put = partial(object.__setattr__, part)
+    for key, item in items:
+        if type(item) in _LEAVES:
+            continue
+        if isinstance(item, Iterator) and type(item).__module__ in _PLAIN_MODULES:
+            yield item, partial(put, key)
+        else:
+            yield from _iterators(item, seen)
+
+
+def _stored(part: Any, name: str) -> Any:
+    """With no warning for a deprecated field."""
+    return vars(part)[name] if name in getattr(part, "__dict__", ()) else getattr(part, name, None)
+
+
+def _refuse(why: str) -> NoReturn:
+    raise TypeError(f"cannot encode a model's Iterable: {why}")
+
+
+def _listed(dumped: Any) -> Any:
+    if isinstance(dumped, dict):
+        return {key: _listed(item) for key, item in dumped.items()}
+    return list(map(_listed, dumped)) if isinstance(dumped, list | tuple | Iterator) else dumped
+
+
+def _dump(model: Any, options: dict[str, Any]) -> Any:
     try:
         return model.model_dump(polymorphic_serialization=True, **options)
     except TypeError:  # before pydantic 2.13, or the model has a method of its own
@@ -29,7 +114,7 @@ def check_whole(part: Any, dumped: Any) -> None:
         if not names <= dumped.keys():
             _check_not_cut(part, dumped.keys() - getattr(type(part), "model_computed_fields", {}))
         for name in names & dumped.keys():
-            check_whole(getattr(part, name), dumped[name])
+            check_whole(_stored(part, name), dumped[name])
 
 
 def _check_not_cut(part: Any, kept: set[str]) -> None:

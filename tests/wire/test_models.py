@@ -3,10 +3,12 @@
 import dataclasses
 import datetime
 import enum
+from collections.abc import Iterable
 
 import numpy as np
 import pydantic
 import pytest
+from typing_extensions import TypedDict
 
 from tallyhouse.values import decode, encode
 
@@ -119,3 +121,40 @@ def test_what_a_subclass_leaves_out_on_purpose_stays_out():
         secret: str = pydantic.Field("s", exclude=True)
 
     assert encode(Panel(best=Private(score=1))) == encode(Panel(best=Grade(score=1)))
+
+
+class Part(TypedDict):
+    text: str
+    words: Iterable[str]
+
+
+class Said(TypedDict):
+    content: str | Iterable[Part]
+
+
+class Called(TypedDict):
+    content: str | Iterable[Part]
+    tool: str
+
+
+class Chat(pydantic.BaseModel, frozen=True):
+    messages: list[Called | Said]
+    marks: Iterable[float] = ()
+    extra: object = None
+
+
+@pytest.mark.parametrize("day", [None, datetime.date(2020, 1, 2)])
+def test_iterables_are_sent_whole_each_time_and_stay_unread(day):
+    messages = [{"content": [{"text": "a b", "words": ["a", "b"]}]}, {"content": "c", "tool": "t"}]
+    chat = Chat(messages=messages, marks=[1.0, np.inf], extra=day)
+    for _ in range(2):
+        assert decode(encode(chat)) == {"messages": messages, "marks": [1, np.inf], "extra": day and str(day)}
+    assert encode(pydantic.RootModel[list[Chat]]([chat, chat])) == encode([chat, chat])
+    assert list(chat.marks) == [1, np.inf]
+
+
+def test_an_iterable_that_cannot_be_sent_whole_is_refused_each_time():
+    for bad in Chat(messages=[], marks=[1, "no", 2]), Grade(score=1, extra=(iter([1]),)):
+        for _ in range(2):
+            with pytest.raises(TypeError):
+                encode(bad)

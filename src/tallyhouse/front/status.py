@@ -1,6 +1,7 @@
 """The cluster's health, put together from whichever replicas answer quickly."""
 
 import asyncio
+import shutil
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from tallyhouse.wire.api import CountLive, Live, NodeStatus, Status
 from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 
 WAIT_S = 0.25
+FULL_BYTES = 1 << 20  # free, under which a disk counts as full
 
 
 async def survey(router: Router, wait_s: float = WAIT_S, viewer: Viewer = None) -> Survey:
@@ -42,6 +44,9 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
             node.alarms.append(obstacle)
         if node.name == config.name and node.state == "unreachable":
             node.state = "recovering"
+        is_spare = node.name == config.name and not node.replicas  # so no write of its own would fail
+        if is_spare and config.data.exists() and shutil.disk_usage(config.data).free < FULL_BYTES:
+            node.state, node.waiting = "recovering", [*node.waiting, "its disk is full"]
     return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)
 
 

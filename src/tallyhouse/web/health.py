@@ -8,6 +8,7 @@ from tallyhouse.errors import Unavailable
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.shapes import Name, Strict, Tags
 from tallyhouse.wire.api import AUDIT_EVENTS, AuditLimit, CountLive, ReadAudit, ReadCapacity, Status
+from tallyhouse.wire.disks import UNWRITABLE
 
 
 class CapacityQuery(Strict):
@@ -68,4 +69,6 @@ def unready(status: Status) -> str:
         return "leaving"
     if own.state != "serving":
         return "recovering" + (f": {own.waiting[0]}" if own.waiting else "")
+    if alarms := [each.alarm for each in own.replicas if each.alarm.startswith(UNWRITABLE)]:
+        return f"recovering: {alarms[0]}"
     return "" if any(status.leaders) else "cut off from every leader"

@@ -4,6 +4,7 @@ from tallyhouse.limits import MIB
 from tallyhouse.wire.mesh import Notice
 
 RESERVE_BYTES = 256 * MIB  # kept for sealing the rounds that are open
+UNWRITABLE = "history cannot be written"  # how that alarm begins
 
 
 class DiskRoom(Notice):

@@ -25,6 +25,7 @@ from tallyhouse.storage.history_file import LOOKUP_KEYS, PAGE_ROWS
 from tallyhouse.storage.history_work import MAX_REPLY_BYTES
 from tallyhouse.storage.record import owner_of
 from tallyhouse.wire.cuts import Cuts
+from tallyhouse.wire.disks import UNWRITABLE
 from tallyhouse.wire.history import (
     DROP,
     JOB_BYTES,
@@ -80,7 +81,7 @@ class Archive:
     def alarm(self) -> str:
         """What an operator should know, or an empty string."""
         if self._write_error:
-            return f"history cannot be written: {self._write_error}"
+            return f"{UNWRITABLE}: {self._write_error}"
         if others := self.healer.numbered_otherwise:
             return misnumbered(f"node {min(others)}'s, so none is copied from there")
         missing = sum(stop - start for start, stop in self._history.gaps())
