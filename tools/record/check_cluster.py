@@ -101,6 +101,7 @@ def expectations(rec):
         if e["got"] not in e["wanted"]:
             rec.flag(e["what"], e["t"], e)
     for e in rec.events["revoked"]:
+        rec.counts["rounds after a revocation"] += 1
         if any(run["fleet"] == e["fleet"] for run in rec.of_round[e["j"], e["r"]]):
             rec.flag("X3 a revoked worker got a task", e["t"], e)
     for e in rec.events["command"]:
@@ -109,6 +110,18 @@ def expectations(rec):
             rec.flag(f"F1 O4 `{e['words'][0]}` failed", e["t"], e["status"], e["err"])
     for e in rec.events["trouble"]:
         rec.flag(e["what"], e["t"], e["text"])
+
+
+def teams(rec):
+    owners = {e["j"]: e["team"] for e in rec.events["team"]}
+    for run in (run for run in rec.runs.values() if run["j"] in owners):
+        rec.counts["tasks of teams"] += 1
+        if not run["fleet"].startswith(owners[run["j"]]):
+            rec.flag("X12 X13 another team's worker got a task", run["t"], run)
+    for e in rec.events["crowded"]:
+        rec.counts["requests beside a team's 3,900 connections"] += e["held"] > 3900
+        if e["status"] != 200 and not rec.faults_in(e["t0"], e["t"], 1):
+            rec.flag("O16 J1 shut out by another team's connections", e["t"], e)
 
 
 def restored(rec):
@@ -149,4 +162,4 @@ def finished(rec):
         rec.flag("the run did not finish", rec.until)
 
 
-CHECKS = [spend, saved_states, slots, live_counts, expectations, restored, logs, finished]
+CHECKS = [spend, saved_states, slots, live_counts, expectations, teams, restored, logs, finished]

@@ -15,12 +15,13 @@ from events import open_log
 from network import proxy
 from operators import operators, read_restored
 from tangle import tangle
+from teams import teams
 from workers import fleet
 
 _STEADY = [loads.periodic, loads.bulk, loads.long_tasks, loads.limits, loads.spool, loads.short_keep]
 _OTHERS = [loads.brim, loads.ballast, readers.live, readers.registers, readers.web, tangle, operators]
 _OTHERS += [seating.attempts, seating.patience, seating.benching, seating.closing, seating.stragglers]
-_OTHERS += [seating.medley, arithmetic]
+_OTHERS += [seating.medley, arithmetic, teams]
 LOADS = {f.__name__: f for f in _STEADY + _OTHERS}
 
 

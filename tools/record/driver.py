@@ -127,9 +127,9 @@ class Handle:
 
 
 class Driver:
-    def __init__(self, client, home, until):
+    def __init__(self, client, home, until, profile=None):
         self.client, self.home, self.until = client, Path(home), until
-        self.profile = str(self.home / "driver.toml")
+        self.profile = profile or str(self.home / "driver.toml")
         self.settings = tomllib.loads(Path(self.profile).read_text())
         self.nodes, self.handles, self.tasks, self.pinned = list(self.settings["nodes"]), [], [], {}
         self.tls = None
@@ -195,7 +195,8 @@ class Driver:
                 reader, writer = await self.dial(node, method, path, data)
                 head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
                 size = int(head.split("content-length:")[1].split()[0]) if "content-length:" in head else 0
-                return int(head.split()[1]), json.loads(await reader.readexactly(size) or "null")
+                text = await reader.readexactly(size)
+                return int(head.split()[1]), json.loads(text) if text and "healthz" not in path else None
         except (OSError, asyncio.IncompleteReadError):
             return 503, None
         finally:

@@ -95,4 +95,6 @@ PLANTS = [
     Plant("W24", "run", "saves", where(), to(saved=[1, 1])),
     Plant("X3", "expect", "", where(got="Unauthorized"), to(got="done")),
     Plant("O5 O7", "seal", "filed", where(r=1), to(digest="planted")),
+    Plant("X12 X13", "run", "every", where(), to(fleet="s0")),
+    Plant("J1", "expect", "", where(what="J1 the reserve of periodic seats"), to(got="Overloaded")),
 ]
