@@ -10,6 +10,8 @@
 
 **Guessed wrongly.** At first a handler with calls on threads kept its slot until the next turn. Its result could then leave before the slot was free, even if those calls were in the background.
 
+**A regression,** found by an independent model tester of the fixes. With `eager_task_factory`, a handler that never suspended failed with `KeyError`. Its result goes by the callback again, and so can still wait for one turn of the loop.
+
 **Test.** `test_a_result_does_not_wait_for_code_that_blocks_the_loop_next` in `tests/worker/test_long_tasks.py`.
 
 **Cost.** None is known. Speed is not measured.

@@ -1,5 +1,6 @@
 """A hung call loses its seat however it hangs, and no save or spend is dropped in silence."""
 
+import sys
 import time
 
 import pytest
@@ -88,6 +89,22 @@ def test_a_result_does_not_wait_for_code_that_blocks_the_loop_next(gateway, prof
         gateway.accept()
         gateway.send(tasks(1, **LONG, lull_ms=90_000))
         assert gateway.row() == (1, values.INT, 1)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="tasks cannot start eagerly")
+@pytest.mark.parametrize("handler", ["grade", "lambda task: grade(task)"])
+def test_a_handler_may_return_while_its_eager_task_is_being_made(gateway, profile, handler):
+    body = f"""
+        async def grade(task):
+            asyncio.get_running_loop().set_task_factory(asyncio.eager_task_factory)
+            return 7
+        worker.handler("h")({handler})
+    """
+    with script(profile, body):
+        gateway.accept()
+        for ticket in 1, 2, 3:
+            gateway.send(tasks(ticket, **LONG))
+            assert gateway.row() == (ticket, values.INT, 7)
 
 
 BLOCKS = "time.sleep(1 if task.round == 1 else 99)"

@@ -78,7 +78,8 @@ class Coroutines:
         task.begin()
         result = task.returned = await call_async(self._handler, task)
         calls.returning = asyncio.current_task()
-        self._finish(task, finish, calls, result)
+        if task in self._running:  # an eager one may end before `_spawn` has it
+            self._finish(task, finish, calls, result)
         return result
 
     def _ended(self, task: Task, finish: Finish, calls: ThreadCalls, running: asyncio.Task[Result]) -> None:
