@@ -10,6 +10,8 @@
 
 **Tried and dropped.** `serialize_as_any` covers both, but skips a field's `PlainSerializer`, which would change other inputs in silence.
 
+**A regression,** found by an independent model tester of the fixes. The check refused parts that an outer model had cut on purpose, and missed those under an alias. It now follows aliases, and passes over fields that are `None` or have a serializer of their own.
+
 **Test.** Those on subclasses in `tests/wire/test_models.py`. No older pydantic was run: a model with its own `model_dump` stands for one.
 
 **Cost.** Such inputs have changed, so their stored keys conflict. Each model is walked once more. Not measured.

@@ -113,17 +113,26 @@ def check_whole(part: Any, dumped: Any) -> None:
         names = _fields(type(part))
         if not names <= dumped.keys():
             _check_not_cut(part, dumped.keys() - getattr(type(part), "model_computed_fields", {}))
-        for name in names & dumped.keys():
-            check_whole(_stored(part, name), dumped[name])
+        for name in names - _serialized_by_hand(type(part)):
+            field = getattr(type(part), "model_fields", {}).get(name)
+            key = name if name in dumped or not field else field.serialization_alias
+            check_whole(_stored(part, name), dumped.get(key))
+
+
+def _serialized_by_hand(kind: type) -> set[str]:
+    serializers = getattr(getattr(kind, "__pydantic_decorators__", None), "field_serializers", {})
+    return {name for each in serializers.values() for name in each.info.fields}
 
 
 def _check_not_cut(part: Any, kept: set[str]) -> None:
     kind = type(part)
-    base = next((each for each in kind.__mro__[1:-1] if _fields(each) == kept), None)
+    bases = (each for each in kind.__mro__[1:-1] if each.__module__ not in ("abc", "pydantic.main", "typing"))
+    base = next((each for each in bases if _fields(each) == kept), None)
     if base is None:
         return
     alone = dump(part) if hasattr(kind, "model_dump") else dict.fromkeys(_fields(kind))
-    if isinstance(alone, dict) and (lost := (_fields(kind) - kept) & alone.keys()):
+    filled = {name for name in _fields(kind) - kept if _stored(part, name) is not None}
+    if isinstance(alone, dict) and (lost := filled & alone.keys()):
         raise TypeError(
             f"cannot encode a {kind.__name__} where a model declares {base.__name__}, since pydantic would "
             f"drop its {', '.join(sorted(lost))}: declare it as pydantic.SerializeAsAny[{base.__name__}]"

@@ -158,3 +158,39 @@ def test_an_iterable_that_cannot_be_sent_whole_is_refused_each_time():
         for _ in range(2):
             with pytest.raises(TypeError):
                 encode(bad)
+
+
+def test_what_an_outer_model_leaves_out_on_purpose_stays_out():
+    class Notes(pydantic.BaseModel):
+        text: str | None = None
+
+    class Signed(Notes):
+        by: str | None = None
+
+    class Terse(pydantic.BaseModel):
+        notes: list[Signed]
+
+        def model_dump(self, **options):
+            return super().model_dump(**options | {"exclude_none": True})
+
+    class Unsigned(pydantic.BaseModel):
+        notes: Signed
+
+        @pydantic.field_serializer("notes")
+        def text_only(self, notes):
+            return notes.model_dump(exclude={"by"})
+
+    assert decode(encode(Terse(notes=[Signed(), Signed(text="t")]))) == {"notes": [{}, {"text": "t"}]}
+    assert decode(encode(Unsigned(notes=Signed(text="t", by="b")))) == {"notes": {"text": "t"}}
+
+
+def test_a_subclass_that_is_cut_down_under_an_alias_is_refused():
+    base = dataclasses.make_dataclass("Base", [("score", int)])
+    longer = dataclasses.make_dataclass("Longer", [("reason", str)], bases=(base,))
+
+    class Aliased(pydantic.BaseModel, serialize_by_alias=True):
+        final_grade: base = pydantic.Field(serialization_alias="finalGrade")
+
+    assert decode(encode(Aliased(final_grade=base(1)))) == {"finalGrade": {"score": 1}}
+    with pytest.raises(TypeError, match="drop its reason"):
+        encode(Aliased(final_grade=longer(1, "why")))
