@@ -9,7 +9,8 @@ In three runs, 12, 7 and 12 of them lost both, though the gateways were back bef
 That last write could also put seats' releases ahead of their saves.
 
 **Fix.** Unconfirmed notes are written first, and the connection stays open until they are confirmed, for nearly all of the 0.2 s that was kept for closing. The seats are released after that.
-Ten runs of the same kind, half of them with TLS, lost nothing.
+Nine of ten runs of the same kind, on crowded cores, lost nothing. In the other, which had TLS, all spend was counted but 12 successors got the earlier state.
+That is not traced, and has no test. The worker may have dialled another node during the stall, so that its seats were dealt before the first node had read its saves.
 
 **What is left.** A stall of every node that outlasts that time too loses what their sockets cannot hold. The worker could only overrun its grace, when its platform would kill it.
 `tests/known/test_1261_stall_past_the_grace.py` shows it.
