@@ -8,6 +8,7 @@
 
 - A pause of about 0.2 s changes a shard's leader. The next one knew no rate, and filled every free slot.
 - A slowed job went on starting tasks at stalled workers, and raised its rate since none was refused. They then all called together.
+- `map` saved up the room that its first grades had earned through a lull, and spent it at once. Its ramp now goes on from the rounds that are still out. The table was measured before that.
 
 **Fix.** The rate is logged, in shard format 9, and a new leader goes on at it. A slowed job whose answers are overdue starts one round a second until it hears from any task, and its rate does not grow meanwhile.
 
@@ -20,7 +21,7 @@
 
 **Test.** `tests/seats/test_stalls_at_a_limit.py`.
 
-**What is left.** With six copies of that run on four busy cores, 6 of 12 still had over 300 refusals. Their jobs slowed only a second after the first.
+**What is left.** With six copies of that run on four busy cores, 0 of 12 had over 300 refusals, where 6 had without the fix to the ramp.
 A stall of the handlers alone before the first refusal still costs thousands: that is [bug 302](bug-302-refusals-on-a-busy-host.md).
 In four of the eight runs with paused nodes, 3 to 20 of 1,000 accepted calls were made twice. Promise 1 allows that, and the first test does not. It happened before too, and was not traced.
 

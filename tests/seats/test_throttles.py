@@ -124,6 +124,15 @@ def test_a_maps_ramp_saves_no_room_up_for_a_burst():
     assert max(ramp.room(look / 50) for look in range(100)) == 8
 
 
+def test_a_maps_ramp_begins_again_after_a_lull():
+    ramp = Ramp(fanout=4)
+    for look in range(12):
+        ramp.spend(ramp.room(look / 16))
+    ramp.earn(ramp._rounds)
+    assert ramp.room(0.8) > 80
+    assert ramp.room(2.0) == 8
+
+
 def test_refusals_that_are_heard_late_cost_few_more():
     runs = [provider_model.run(seed, 100, after=0.5, refusal_s=0.1, seconds=10) for seed in range(4)]
     assert max(run.refused for run in runs) < 0.18
