@@ -25,5 +25,7 @@ Gateways whose rolls share a name are now doubted.
 **Cost.** `FillSeats` and `RoundSeats` each have one more field. A contested round is matched at each deal, and twice at each look while seats wait at gateways. That time was not measured.
 Just after a worker's death, a contested round that lacks it gives out some tasks later. A job with no complete round whose tasks need over four fifths of the deadline can then miss it.
 
+**Tried.** A new leader assumed a guess wherever the live workers could have filled more of an inherited round's seats. That failed `make test-simulated`, and was dropped untraced.
+
 **Limits.** A leader's guess is not logged, so after an election in the same round such a seat is `unoffered` again.
 A worker that is counted twice is not noticed at a gateway with over 256 of the panel's workers. The leader does not match if some gateway has over 128 sets of tags.

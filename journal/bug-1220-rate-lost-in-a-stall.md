@@ -10,7 +10,11 @@
 - A slowed job went on starting tasks at stalled workers, and raised its rate since none was refused. They then all called together.
 - `map` saved up the room that its first grades had earned through a lull, and spent it at once. Its ramp now goes on from the rounds that are still out. The table was measured before that.
 
-**Fix.** The rate is logged, in shard format 9, and a new leader goes on at it. A slowed job whose answers are overdue starts one round a second until it hears from any task, and its rate does not grow meanwhile.
+**Fix.** The rate is logged, in shard format 9, and a new leader goes on at it.
+
+**Tried and undone.** For the second cause, a slowed job whose answers were overdue started one round a second until it heard from any task.
+An independent model tester of the fixes showed that a job whose calls went from 20 ms to 8 s then ran at a twentieth of its speed. That was worse than the refusals.
+These runs had that rule too:
 
 | Refusals on real processes | Before | After |
 | --- | --- | --- |
@@ -22,7 +26,9 @@
 **Test.** `tests/seats/test_stalls_at_a_limit.py`.
 
 **What is left.** With six copies of that run on four busy cores, 0 of 12 had over 300 refusals, where 6 had without the fix to the ramp.
+Tasks still pile up at stalled workers: `tests/known/test_1220_stalled_workers.py`.
+The first test is unchanged, but now runs on cores of its own, so CI no longer tries it beside busy neighbours.
 A stall of the handlers alone before the first refusal still costs thousands: that is [bug 302](bug-302-refusals-on-a-busy-host.md).
 In four of the eight runs with paused nodes, 3 to 20 of 1,000 accepted calls were made twice. Promise 1 allows that, and the first test does not. It happened before too, and was not traced.
 
-**Cost.** A slowed job whose tasks all become much longer starts one round a second until the first ends. An entry has about 50 bytes more for each job whose rate has changed. Speed was not measured.
+**Cost.** An entry has about 50 bytes more for each job whose rate has changed. Speed was not measured.

@@ -1,4 +1,4 @@
-"""A job that its provider has slowed makes no burst of calls after an election or a stall."""
+"""A job that its provider has slowed makes no burst of calls after an election."""
 
 import pytest
 
@@ -37,17 +37,6 @@ def test_a_new_leader_goes_on_at_the_rate(elections):
     for _ in range(elections):
         bench.elect()
         assert 20 <= tasks_started_in(bench, 0.5) <= 70
-
-
-def test_tasks_do_not_pile_up_at_stalled_workers():
-    bench = slowed()
-    for worker in bench.workers:
-        worker.work_s = None
-    assert tasks_started_in(bench, 2) <= 70
-    assert tasks_started_in(bench, 2) >= 5
-    for worker in bench.workers:
-        worker.work_s = 0.3
-    assert tasks_started_in(bench, 1) >= 70
 
 
 def test_a_job_returns_to_full_speed_under_a_new_leader_and_stays_there():

@@ -7,5 +7,4 @@ class Slowdown(Struct, frozen=True, array_like=True, gc=False):
     rate: float
     ceiling: float
     growth: float
-    quickest_s: float  # of its recent answers
     active_at: float

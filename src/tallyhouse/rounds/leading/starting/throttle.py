@@ -18,8 +18,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from tallyhouse.model.slowdown import Slowdown
-from tallyhouse.rounds.leading.starting.providers.accepted_calls import AcceptedCalls
-from tallyhouse.rounds.leading.starting.providers.silence import Silence
+from tallyhouse.rounds.leading.starting.accepted_calls import AcceptedCalls
 from tallyhouse.wire.bitmaps import Bitmap
 
 MANY_INPUTS = 4  # with refusals, before the rate is cut at once
@@ -82,7 +81,6 @@ class Throttle:
         self.probing_since: float | None = None
         self.error: str | bytes = ""  # the latest from a task in trouble, which is raw until it is shown
         self.active_at = -math.inf  # of its last trouble, or of its last start while held back
-        self.silence = Silence()
         self._fanout, self._latest, self._rounds_since = fanout, latest_round, rounds_since
         self._pace, self._calls = Pace(), AcceptedCalls()
         self._ceiling = 0.0  # the best rate that the provider has taken, and has not refused since
@@ -106,15 +104,14 @@ class Throttle:
 
     @property
     def slowdown(self) -> Slowdown | None:
-        """Its times are rounded, so that it seldom changes."""
+        """Its time is rounded, so that it seldom changes."""
         if self.is_free:
             return None
-        times = round(self.silence.quickest_s, 1), round(self.active_at, 0)
-        return Slowdown(self.rate, self._ceiling, self._growth, *times)
+        return Slowdown(self.rate, self._ceiling, self._growth, round(self.active_at, 0))
 
     def resume(self, slowdown: Slowdown, clock: float) -> None:
         self.rate, self._ceiling, self._growth = slowdown.rate, slowdown.ceiling, slowdown.growth
-        self.silence.quickest_s, self.active_at = slowdown.quickest_s, slowdown.active_at
+        self.active_at = slowdown.active_at
         self._slowed_at = self._pace.next_at = clock
         self._begin_step(clock)
 
@@ -125,9 +122,6 @@ class Throttle:
         """Whether the job's next round must wait."""
         if self.probing_since is not None:
             return clock < self._probe_at
-        if not self.is_free and self.silence.is_long:
-            self._begin_step(clock)  # nor are refusals heard, so this one is not known to be clean
-            return clock < max(self.silence.next_at, self._pace.next_at)
         if not self.is_free and self._step_starts and clock >= self._step_at + STEP_S:
             self._end_step(clock)
         return not self.is_free and clock < self._pace.next_at
@@ -143,7 +137,6 @@ class Throttle:
             self._step_starts += fanout
             self._run.starts += fanout
             self._pace.spend(fanout, self.rate, clock)
-            self.silence.started(fanout / self.rate, clock)
         elif is_probe:
             least_s, most_s = PROBE_GAP_S
             self._probe_at = clock + min(most_s, max(least_s, (clock - self.probing_since) * PROBE_GAP_SHARE))
@@ -153,7 +146,6 @@ class Throttle:
     ) -> None:
         """`parts` are the seats of each of the round's tags, or one with all of them."""
         self.active_at = clock
-        self.silence.end()
         troubled = self._troubled[number] = self._troubled.get(number, 0) | refused | failed
         tags = [tag for tag, part in enumerate(parts) if is_most(troubled, part)]
         self._spoilt.update((number, tag) for tag in tags)

@@ -88,8 +88,6 @@ class Throttles:
         if throttle := self._by_job.get(job_of(round_.key)):
             answered = table.fresh | table.failures.get(Code.ABSTAINED, 0)
             throttle.note_answers(round_.number, _parts(open_round), answered, clock)
-            if answered:
-                throttle.silence.answered(clock - round_.started, clock)
 
     def is_slowed(self, job_id: int) -> bool:
         return job_id in self._by_job and not self._by_job[job_id].is_free
@@ -102,7 +100,6 @@ class Throttles:
         for key, quiet in rounds.items() if self._by_job else ():
             if (throttle := self._by_job.get(job_of(key))) and quiet.bundle.spec.every is None:
                 throttle.note_answers(quiet.round.number, [quiet.bundle.seats], quiet.fresh, clock)
-                throttle.silence.answered(clock - quiet.round.started, clock)
         keys = sorted(rounds)
         while keys:  # each job's latest
             if (round_ := rounds[keys[-1]].round).spec.every is None:

@@ -1,1 +1,0 @@
-"""What a throttle learns of the service behind a handler."""
