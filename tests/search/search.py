@@ -18,14 +18,14 @@ def extensions(case):
     return [Case(case.scene, (*case.strikes, Strike(at, fault))) for at in times for fault in scene.faults]
 
 
-def search(scenes, depth, judge_all=map, stride=1, first=0):
+def search(scenes, depth, judge_all=map, stride=1):
     """Yields each case and its verdict. A stride leaves out all but one in so many of the deepest cases.
 
     A case that has failed is not extended, and nor is one whose last fault struck nothing.
     """
     cases = [Case(scene) for scene in scenes]
     for faults in range(depth + 1):
-        cases, sound = cases[first::stride] if faults == depth else cases, []
+        cases, sound = cases[::stride] if faults == depth else cases, []
         for case, verdict in zip(cases, judge_all(Case.judge, cases), strict=True):
             yield case, verdict
             if faults < depth and verdict.kind in (PASSED, EXCUSED):

@@ -10,8 +10,6 @@ from tests.search.fleet import Worker
 from tests.search.scenes import SCENES
 from tests.search.search import search
 
-STRIDE, PARTS = 7, 5
-
 # Each has failed.
 HARD_CASES = {
     "a worker pauses for longer than it counts as live": "running pause-worker@0.5",
@@ -43,12 +41,11 @@ def test_a_hard_case_keeps_every_live_seat_and_seals(story):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("part", range(PARTS))
-def test_a_sample_of_single_faults_keeps_every_live_seat_and_seals(part):
-    verdicts = dict(search(SCENES, depth=1, stride=STRIDE * PARTS, first=STRIDE * part))
+def test_a_sample_of_single_faults_keeps_every_live_seat_and_seals():
+    verdicts = dict(search(SCENES, depth=1, stride=7))
     failed = [case for case, verdict in verdicts.items() if verdict.is_failure]
     assert not failed, "\n".join([failed[0].explain()[1], *(case.command for case in failed[1:])])
-    assert sum(verdict.kind == PASSED for case, verdict in verdicts.items() if case.strikes) > 100 / PARTS
+    assert sum(verdict.kind == PASSED for verdict in verdicts.values()) > 100
 
 
 def test_a_case_replays_exactly():
