@@ -3,46 +3,55 @@ BIN := .venv/bin
 PYTEST := pytest -q --dist loadgroup --no-loadscope-reorder
 INSTALL := pip install -q --disable-pip-version-check
 CORES := $(shell nproc)
-one_for_each = $(shell echo $$((($(CORES) + $(1) - 1) / $(1))))
+FIFTH := $(shell echo $$((($(CORES) + 4) / 5)))
 SPARING := $(shell echo $$(((2 * $(CORES) + 2) / 3)))
+# Tests on real processes take about a core each, and fail now and then once two thirds of the cores are busy.
+STEADY := $(shell echo $$(((3 * $(CORES) + 2) / 5)))
 
-.PHONY: backup-drill decay demo formats lint model pin promises sanitize search sim soak test \
-	test-examples test-idle test-known test-lowest test-newest test-processes test-simulated test-slow test-speed test-storm
+.PHONY: backup-drill bytecode decay demo formats lint model pin promises sanitize search sim soak test \
+	test-alone test-examples test-idle test-known test-lowest test-lowest-alone test-newest test-newest-alone \
+	test-processes test-simulated test-slow test-storm test-timed
 
 demo: .venv/.runtime
 	$(BIN)/tallyhouse demo
 
 # The pure code, and a sample of the tests on real processes. It takes under 10 minutes on two cores.
 test: lint
-	$(BIN)/$(PYTEST) -n $(SPARING) -m "not slow" --ignore tests/known
+	$(BIN)/$(PYTEST) -n $(SPARING) -m "not slow and not timed" --ignore tests/known
 
 # All the rest. `.ci/run` runs these side by side with other steps, each on cores of its own.
-test-slow: test-simulated test-processes test-idle test-speed test-known test-examples
+test-slow: test-simulated test-processes test-idle test-timed test-alone test-known test-examples
+
+# Where PYTHONDONTWRITEBYTECODE is set, each of pytest's processes would otherwise compile every test again.
+bytecode: .venv/.dev
+	env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest -q --collect-only >/dev/null
 
 # These need only CPU.
 SIMULATED_TESTS := tests/consensus tests/search tests/seats tests/sim
 test-simulated: .venv/.dev
-	$(BIN)/$(PYTEST) -n $(CORES) -m slow $(SIMULATED_TESTS)
+	$(BIN)/$(PYTEST) -n $(CORES) -m "slow and not timed" $(SIMULATED_TESTS)
 
-# These have bounds on speed, and so little beside them.
-SPEED_TESTS := tests/client/test_full_fleet.py tests/client/test_large_rounds.py tests/fuzz/test_ports.py \
-	tests/operations/test_large_states.py
-# 690 of its workers share one process, which needs most of a core to keep their beats.
-LONE_TEST := tests/promises/test_faults.py::test_a_wave_of_silence_then_nearly_all_then_a_new_fleet
-# It times one search of a large heap, which a busy neighbour slows.
-COLLECTION_TESTS := tests/node/test_collections.py
-# It counts the calls that a provider refuses by the clock, which a busy neighbour bunches together.
-PACED_TEST := tests/client/test_providers.py::test_a_rate_limit_gives_a_slower_run_with_full_panels_and_says_why
-test-speed: .venv/.dev
-	$(BIN)/$(PYTEST) -n $(call one_for_each,5) -m slow $(SPEED_TESTS)
-	$(BIN)/$(PYTEST) $(LONE_TEST)
-	$(BIN)/$(PYTEST) $(COLLECTION_TESTS)
-	$(BIN)/$(PYTEST) $(PACED_TEST)
+# These have bounds on time, and so little beside them, or nothing.
+test-timed: .venv/.dev
+	$(BIN)/$(PYTEST) -n $(FIFTH) -m "timed and not timed(alone=True)"
+
+test-alone: .venv/.dev
+	$(BIN)/$(PYTEST) -m "timed(alone=True)"
 
 # These run real processes, with cores to spare.
-test-processes: .venv/.dev
-	$(BIN)/$(PYTEST) -n $(SPARING) -m "slow and not idle" --deselect $(LONE_TEST) --deselect $(PACED_TEST) \
-		$(addprefix --ignore ,$(SIMULATED_TESTS) $(SPEED_TESTS) $(COLLECTION_TESTS) $(EXAMPLE_TESTS) tests/known)
+test-processes: .venv/.dev build/kubernetes/.built build/seaweedfs/.built
+	$(BIN)/$(PYTEST) -n $(STEADY) -m "slow and not idle and not timed" \
+		$(addprefix --ignore ,$(SIMULATED_TESTS) $(EXAMPLE_TESTS) tests/known)
+
+# Helm and a Kubernetes API server for the chart's tests, from conda-forge. Without micromamba, those are skipped.
+build/kubernetes/.built:
+	if hash micromamba; then \
+		micromamba create -q -y -p $(CURDIR)/$(@D) -c conda-forge etcd kubernetes-client kubernetes-helm kubernetes-server && touch $@; \
+	fi
+
+# The S3 server for tests/store, from conda-forge. Without micromamba, those tests are skipped.
+build/seaweedfs/.built:
+	if hash micromamba; then micromamba create -q -y -p $(CURDIR)/$(@D) -c conda-forge seaweedfs=4.18 && touch $@; fi
 
 # These wait for minutes, and need almost no CPU.
 test-idle: .venv/.dev
@@ -50,7 +59,7 @@ test-idle: .venv/.dev
 
 # The known issues, as expected failures.
 test-known: .venv/.dev
-	$(BIN)/$(PYTEST) -n $(call one_for_each,2) tests/known
+	$(BIN)/$(PYTEST) -n $(STEADY) tests/known
 
 # A small storm, with its audit and its bounds.
 test-storm: .venv/.runtime
@@ -64,11 +73,14 @@ TEST_TOOLS := hypothesis jsonschema pydantic pytest pytest-timeout pytest-xdist
 
 # The tests that lean most on libraries, with each at the lowest version that pyproject.toml allows.
 LIBRARY_TESTS := tests/aggregates tests/cli tests/config tests/model tests/storage tests/upgrade tests/wire \
-	tests/web --ignore tests/web/test_dashboard.py \
+	tests/store tests/web --ignore tests/web/test_dashboard.py \
 	tests/client/test_commands.py tests/client/test_users_data.py tests/client/test_whole_files.py \
 	tests/worker/test_own_modules.py tests/worker/test_sharing.py
 test-lowest: build/lowest/.built
-	build/lowest/bin/$(PYTEST) -n $(SPARING) $(LIBRARY_TESTS)
+	build/lowest/bin/$(PYTEST) -n $(STEADY) -m "not timed(alone=True)" $(LIBRARY_TESTS)
+
+test-lowest-alone: build/lowest/.built
+	build/lowest/bin/$(PYTEST) -m "timed(alone=True)" $(LIBRARY_TESTS)
 
 build/lowest/.built: $(SOURCE)
 	@$(COPY_SOURCE)
@@ -91,9 +103,10 @@ build/examples/.built: $(SOURCE) requirements.txt
 # The tests of what runs in users' programs, on a recent Python from conda-forge. It needs micromamba.
 NEWEST_PYTHON ?= 3.15
 test-newest: build/newest/.built
-	build/newest/python/bin/$(PYTEST) -n $(SPARING) tests/client tests/worker --deselect $(PACED_TEST) \
-		$(addprefix --ignore ,$(SPEED_TESTS))
-	build/newest/python/bin/$(PYTEST) $(PACED_TEST)
+	build/newest/python/bin/$(PYTEST) -n $(STEADY) -m "not timed" tests/client tests/worker
+
+test-newest-alone: build/newest/.built
+	build/newest/python/bin/$(PYTEST) -m "timed(alone=True)" tests/client tests/worker
 
 build/newest/.built: $(SOURCE)
 	@$(COPY_SOURCE)
@@ -103,12 +116,13 @@ build/newest/.built: $(SOURCE)
 
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
 # The interpreter keeps memory until it exits, so leaks are not looked for.
+# A report says where the bad access was. To see where its memory was allocated too, drop malloc_context_size.
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
-NATIVE_TESTS := tests/storage/test_store.py tests/aggregates tests/rounds tests/gateway tests/seats tests/wire tests/relay/test_cores.py \
+NATIVE_TESTS := tests/fuzz/test_parsers.py tests/storage/test_store.py tests/aggregates tests/rounds tests/gateway tests/seats tests/wire tests/relay/test_cores.py \
 	tests/relay/test_kept.py tests/relay/test_spacing.py tests/relay/test_trays.py \
-	tests/drill/test_desk.py tests/drill/test_steady.py tests/fuzz/test_parsers.py
+	tests/drill/test_desk.py tests/drill/test_steady.py
 sanitize: .venv/.dev build/sanitize/.built
-	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
+	PYTHONPATH=build/sanitize/installed PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0:malloc_context_size=0 \
 		LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so)" \
 		$(BIN)/$(PYTEST) -n $(CORES) --capture=sys -m "not timed" $(NATIVE_TESTS)
 
@@ -117,7 +131,7 @@ build/sanitize/.built: $(SOURCE) | $(BIN)/python
 	CFLAGS="$(SANITIZERS) -g -O1" $(BIN)/$(INSTALL) --no-deps --target $(@D)/installed $(@D)/source
 	@touch $@
 
-# Whole clusters on a fake clock, network and disk: see docs/simulator.md.
+# Whole clusters on a fake clock, network and disk: see docs/contributing/simulator.md.
 SEEDS ?= 0 1999
 sim: .venv/.dev
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m tests.sim.system $(SEEDS)

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, stalled or damaged. See `tallyhouse status`."
 
+      - alert: TallyhouseStoreOutOfReach
+        expr: tallyhouse_store_alarm == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the store for large values. See `tallyhouse status`."
+
       - alert: TallyhouseNodeDown
         expr: up{job="tallyhouse"} == 0
         for: 1m
@@ -57,7 +64,23 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} will have under 1 GiB free in 6 hours. Add disk, or keep less."
+          summary: "{{ $labels.instance }} will have under 1 GiB free in 6 hours. Add disk, or `tallyhouse job trim`."
+
+      - alert: TallyhouseDiskFullInDays
+        expr: >
+          min by (job, instance) (predict_linear(tallyhouse_disk_free_bytes[12h], 5 * 86400)) < 2 ^ 30
+          and on (job, instance) tallyhouse_disk_free_bytes offset 3h
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 5 days. `tallyhouse du` says which jobs fill it."
+
+      - alert: TallyhouseTeamShareFull
+        expr: max by (job) (tallyhouse_full_teams) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A team has filled its share of the disks, and can open no round. See `tallyhouse du`."
 
       - alert: TallyhouseCertificateExpiring
         expr: tallyhouse_certificate_expiry_time_seconds - time() < 14 * 86400
@@ -73,6 +96,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of rounds are short. The dashboard lists the jobs, with the cause."
+
+      # Set this bound to what your jobs need. Promise 3 allows a second.
+      - alert: TallyhouseP99Late
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(tallyhouse_lateness_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of rounds seal 0.25 s past their deadlines. Compare the times of commits and syncs."
+
+      - alert: TallyhouseJobBlocked
+        expr: max by (job, name) (tallyhouse_job_blocked) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.name }} has been held back for half an hour. `tallyhouse job show` says why."
 
       - alert: TallyhouseStartsSkipped
         expr: sum by (job) (increase(tallyhouse_skipped_starts_total[5m])) > 0

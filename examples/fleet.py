@@ -8,6 +8,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import tallyhouse as th
+from tallyhouse.config.store import BESIDE_NODES
 from tallyhouse.node.local import LocalCluster
 
 MakeWorker = Callable[[Path, int], th.Worker]
@@ -19,7 +20,7 @@ def local_fleet(
 ) -> Iterator[tuple[Path, list[BaseProcess]]]:
     """The client's profile, and the processes, which run `each` workers apiece."""
     spawn = multiprocessing.get_context("spawn")
-    with LocalCluster(shards=1, gateways=1) as cluster, contextlib.ExitStack() as cleanup:
+    with LocalCluster(shards=1, gateways=1, store=BESIDE_NODES) as cluster, contextlib.ExitStack() as cleanup:
         started: list[BaseProcess] = []
         for index in range(processes):
             numbers = range(index * each, (index + 1) * each)

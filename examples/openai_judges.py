@@ -40,10 +40,10 @@ def make_worker(url: str, profile: Path, number: int) -> th.Worker:
 
 
 def evaluate(profile: Path, answers: dict[str, str]) -> float:
-    """The share of these answers that the judges accept."""
+    """The share of these answers that the judges accept. A tie counts as half."""
     from inspect_ai import Task, eval
     from inspect_ai.dataset import Sample
-    from inspect_ai.scorer import CORRECT, INCORRECT, Score, accuracy, scorer
+    from inspect_ai.scorer import CORRECT, INCORRECT, PARTIAL, Score, accuracy, scorer
     from inspect_ai.solver import solver
 
     @solver
@@ -60,12 +60,16 @@ def evaluate(profile: Path, answers: dict[str, str]) -> float:
     def judges():
         async def score(state, target):
             async with th.aio.connect(profile) as client:
-                job, asked = await client.job("judges"), state.output.completion
-                round = await job.submit(
-                    {"question": state.input_text, "answer": asked}, key=f"{state.input_text} {asked}"
-                )
+                job = await client.job("judges")
+                asked = {"question": state.input_text, "answer": state.output.completion}
+                round = await job.submit(asked, key=th.key_of(asked), retry=True)
                 seal = await round.result(ordered=False)
-            return Score(value=CORRECT if seal.value.winner == "yes" else INCORRECT, metadata=seal.to_dict())
+            verdict = seal.value.winner or "tie"
+            return Score(
+                value={"yes": CORRECT, "no": INCORRECT, "tie": PARTIAL}[verdict],
+                explanation=f"{verdict}: {seal.value.counts}",
+                metadata=seal.to_dict(),
+            )
 
         return score
 

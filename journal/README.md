@@ -3,6 +3,8 @@
 Each file records one decision: the problem, the options and their figures, the choice, and the wrong guesses. An entry describes
 the code of its day, so file names and figures in it may be old. [The manual](../README.md#manual) describes today's product.
 
+The steps from 0.8.0 to 0.9.0 are one commit here, 3e0c8943. Entries that name a commit which this history lacks, such as 7fef2f91, use it only to tell measured builds apart.
+
 ## Replication and storage
 
 | Decision | Outcome | Does it stand? |
@@ -11,6 +13,12 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Our own Raft](own-raft.md) | A pure core of our own, since the rules for voting had to change. | Yes |
 | [Recovery](recovery.md) | A replica with an unproven disk takes a new identity. If too few are proven, all must vote. | Yes |
 | [Model-checking recovery](model-checking.md) | A model found three ways to lose an entry, and each was mended. | Yes |
+| [Timers that follow the hardware](measured-timers.md) | Waits for votes and hand-overs grow with the measured round trip and sync, and neither is taken for overload. | Yes |
+| [One round trip for each entry](one-round-trip.md) | Followers count an entry's holders themselves, so its digests come back with its acknowledgements. | Yes |
+| [Zones](zones.md) | One number for each group, which no move for balance may raise. Replicas move until it is as low as the nodes allow. | Yes |
+| [Refilling an empty replica](refilling.md) | It copies a peer's live files, at 191 MB a second where rows gave under 2. | Yes |
+| [Bounded disks](bounded-disks.md) | A trim is a number in the job's state, sizes are kept with each commit, and large jobs stop first. | Yes |
+| [Replacing dead nodes](replacing-dead-nodes.md) | After a time that the operator sets, a silent node loses its replicas, but stays listed. | Yes |
 | [What is replicated](what-is-replicated.md) | Every contribution. Logging only seals was built, and saved CPU only for vectors. | Yes |
 | [One entry in flight](one-entry-in-flight.md) | The leader decides, followers only record, and signed tickets replace tables of offers. | Yes, but [every round is now checked](rules-in-python.md) for a worker that counts twice |
 | [The log](log-storage.md) | Plain append files, which had a better tail than SQLite and LMDB. | Yes |
@@ -18,13 +26,17 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Damage or trouble](damage-or-trouble.md) | Only listed errors count as damage. Any other stops the replica with an alarm. | Yes |
 | [Deleting data](deleting-data.md) | History zeroes its unused bytes, and a snapshot replaces the log's old files. | Yes |
 | [The shard's clock](shard-clock.md) | It counts only time that has provably passed, so no wall clock can expire anything. | Yes, but a follower now [sets its clock back](bug-401-mixed-builds.md) only on proof |
+| [An object store](object-store.md) | Nodes sign URLs, the log says which objects are needed, and a listing of the store finds the rest. | Yes |
+| [Large values in programs](large-values-in-programs.md) | A worker leaves what an aggregate could look at, an outage is a `Retry`, and readers average tensors. | Yes |
 | [Backup and restore](backup.md) | A backup copies records, and cuts each job at its last seal. | Yes |
+| [Continuous backup](continuous-backup.md) | A replica sends what has changed since a copy that it keeps. No backup holds a secret. | Yes |
 | [Large values](bulky-results.md) | Replicas store them in pages, and the reader combines a result of over 4 MiB. | Yes |
 
 ## Seats and rounds
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
+| [Random streams](random-streams.md) | Each part of the simulator draws from its own, so a change of timing leaves a seed its faults. | Yes |
 | [Checks put back](checks-put-back.md) | The excuses that the simulator and the drill had gained are gone, and a workload of judges finds false seals. | Yes |
 | [Settled rounds](settled-rounds.md) | A round that no late work can join has its seal logged early. Readers keep their own cursors. | Yes |
 | [Waves, and a round seat by seat](waves.md) | A round's own fan-out grows by an entry, so no other rule knows of waves. | Yes |
@@ -32,15 +44,21 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Silent, or never offered](silent-or-unoffered.md) | The log kept a bit for each seat that had been offered. | No: replaced by [seats as state](seats-as-state.md) |
 | [Seats as state](seats-as-state.md) | Gateways report whole sets of seats, and one pure function derives each label. | The design does. [Facts about seats](facts-about-seats.md) replaced its evidence and its count of attempts |
 | [Facts about seats](facts-about-seats.md) | Workers acknowledge tasks and attempts have numbers. A seat needs a worker unless one is known to have taken it. | The facts do. [Patience](patience.md) replaced its graces |
-| [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear, and outlives a leader. | Yes |
+| [Patience](patience.md) | An unheard worker keeps its seat in proportion to the deadline, on one clock that stops while the cluster cannot hear, and outlives a leader. | Yes. [Every silence](every-silence.md) changed its default |
+| [Every silence gets the patience](every-silence.md) | One wait for a silent worker, link, relay or machine. It is at least 3 s where a round is its input's only chance. | Yes |
 | [A process's own stalls](stalls.md) | One record of them in each gateway, replica and front. | Yes |
 | [Partial partitions](partial-partitions.md) | A leader reaches a gateway through a follower when the direct link is cut. | The routes do. Its rules for a lost gateway's seats were [replaced](facts-about-seats.md) |
 | [Late work](late-work.md) | It waits in the gateway, behind fresh work. | Yes |
+| [Short pauses](short-pauses.md) | Workers that pause together for under 0.1 s are not a wave. The promise trials' workers run with no collector. | Yes |
 | [Who is silent](detector.md) | A learned margin and a rule for crowds. A fixed timeout was built, and [made more mistakes](detectors.png) under loss. | Yes |
 | [The live count](live-count.md) | Gateways send the changes in their workers to every catalog replica. A worker counts until its last frame is 1.9 s old. | Yes |
 | [Benching](benching.md) | Strikes belong to a handler, a version and a deadline. | Yes |
+| [Several seats for a worker](several-seats.md) | Workers are counted in places, and a seat is barred to a worker that has had it. | Yes |
+| [Judges' weights](weights.md) | Exact totals, and a vote is decided only against a bound on the missing weights. | Yes |
 | [Panels](panels.md) | Each tag's seats follow the rules of a whole round. | Yes |
 | [Costly aggregates](costly-aggregates.md) | C scans values without decoding them, and a leader combines them in timed pieces. | Yes |
+| [Bounds in a value's own type](bounds-in-narrow-floats.md) | An array is compared in its type. A bare number may also be exactly a bound as float32 or float16 rounds it. | Yes |
+| [A job's last round](last-round.md) | Round numbers stay at 32 bits. At 4,294,967,039 a job takes no more. | Yes |
 
 ## Sharing workers, and overload
 
@@ -51,13 +69,15 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Passing the head](passing-the-head.md) | The head of a line saves free slots for 0.75 s, and other jobs may then pass it. | Within one priority. [Claims](claims.md) save for longer against a lower one |
 | [Claims](claims.md) | A line's head leaves a claim at the gateways, so priorities and weights hold across shards. | Yes |
 | [A driver's window](driver-flow.md) | It grows with the job's open rounds, and submits travel in batches. | Yes, but [finished answers](map-by-facts.md) now take no room in it |
-| [`map` by facts](map-by-facts.md) | `map` reads settled rounds, tries a few canaries on an unproven version, and asks a failed input once more. A task that keeps asking to retry moves. | Yes |
+| [`map` by facts](map-by-facts.md) | `map` reads settled rounds, tries a few canaries on an unproven version, and asks a failed input once more. A task that keeps asking to retry moves. | Yes, but [one rule](one-version-rule.md) replaced the canaries |
 | [Refusing new jobs](capacity.md) | Fixed limits on the load of a shard and of a gateway, in which a round counts as 800 seats. | Yes |
 | [Overload](overload.md) | Timeouts stretch under starvation, and a leader sheds new starts by the lag that it measures. | In part. [A window](window.md) replaced its start rate |
 | [One window, and calls that stay put](window.md) | Rounds start as others seal, and an overloaded shard holds no election and moves no call. | Yes |
 | [Shards that wait for the same slots](shared-slots.md) | Each leaves its rivals the slots that they are about to take. | Yes |
 | [Many open rounds](many-open-rounds.md) | A leader's step and a gateway's report are bounded, and jobs take turns. | The bounds do. [Quiet rounds](quiet-rounds.md) raised its limits |
 | [Signals for sizing a fleet](signals.md) | Free slots come from the census, and waiting seats are counted on request. | Yes |
+| [Readers share their front's call](shared-readers.md) | Readers who ask alike share one long poll and one rendering. The front keeps no seals. | Yes |
+| [Following jobs](following-jobs.md) | A leader feeds a follower its source's seals at a logged cursor. Rival lines open in bulk. | Yes |
 
 ## Workers and drivers
 
@@ -65,20 +85,29 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | --- | --- | --- |
 | [The worker library](worker-library.md) | Connections have a thread of their own, and a small process starts isolated handlers. | Yes, but that process is now a [fresh interpreter](fresh-interpreters.md) |
 | [Saved state, spend and timeouts](task-notes.md) | Notes go by the worker's connection, and are confirmed once synced. Spend is totals in short-lived accounts. | Yes |
+| [A round's timeline](timeline.md) | Stalls and long waits in the queue are records beside the seal, so the calm stores nothing. | Yes |
+| [Tables](tables.md) | Spend by seat is appended to history, outside the seal. Followers serve the pages, and a value is typed only where that loses nothing. | Yes |
+| [Confirmed saves](confirmed-saves.md) | A save or spend is promised only once its future has ended. | Yes |
+| [A budget without a price](budget-without-a-price.md) | No more tasks are out than slots, and a run that has spent asks before it repeats. | Yes |
 | [A worker as a guest](worker-as-guest.md) | A slot is free only when its code has stopped, and a drain ends on time. | Yes |
 | [What isolation inherits](isolated-state.md) | Processes share only what goes one way, and anything else is refused at the start. | No: replaced by [fresh interpreters](fresh-interpreters.md) |
-| [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | Yes |
-| [Copied set-up](copied-set-up.md) | Nothing of the script runs again. Clients are copied with new locks, and libraries are compared with fresh imports. | Yes |
+| [Fresh interpreters](fresh-interpreters.md) | An isolated process inherits nothing. It is sent a copy of what its handler uses, and what cannot be copied is refused at the start. | It inherits nothing, but [nothing is copied now](running-again.md) |
+| [Copied set-up](copied-set-up.md) | Nothing of the script runs again. Clients are copied with new locks, and libraries are compared with fresh imports. | No: replaced by [running again](running-again.md) |
+| [Running the program again](running-again.md) | An isolated process starts from the worker's command line, under a guard, and `run` is its task loop. | Yes |
 | [A command's replies](command-replies.md) | A process is kept for another task only if its reply repeats the task's id. | Yes |
 | [When a worker sends](holding-results.md) | Results that cannot decide a round wait to share a frame. Sending at once was built, and cost more. | Yes |
 | [Credentials in errors](credentials-in-errors.md) | The worker and the leader redact known values and known shapes. | Yes |
 | [Leaving a node](client.md) | A client moves its call after about 150 ms of silence, with a patience that doubles. | Yes |
 | [Keys and retries](keys-and-retries.md) | A key records its version and status, and `map` tells an outage from a poison item. | In part. [Questions](questions.md) replaced what a key records, and [`map` by facts](map-by-facts.md) when it asks again |
-| [Questions](questions.md) | A key lists its earlier rounds, and each call keeps to one version. | Yes, but [canaries](map-by-facts.md) replaced its trial of versions |
+| [Questions](questions.md) | A key lists its earlier rounds, and each call keeps to one version. | Yes, but [one rule](one-version-rule.md) replaced its trial of versions |
+| [One rule for versions](one-version-rule.md) | A call takes the only version served, or the only served one that has graded the job, and is otherwise refused. It replaces the fixes of bugs 142, 167, 380, 526, 860, 861, 1060, 1061 and 1241. | Yes |
+| [A backlog waits](backlogs-wait.md) | Its inputs stay queued until their floor of workers is live. It replaces the timers of bugs 276, 350 and 524. | Yes |
 | [Users' data](users-data.md) | Values travel as they were sent, and a file's content never chooses how it is read. | For values. [Whole files](whole-files.md) replaced the rule for files |
 | [Whole files](whole-files.md) | A file with one sound reading is read, and any other is refused with the cause. | Yes |
 | [HTTP](http-api.md) | It shares the front's process, and large bodies go to a thread or a child. | Yes |
 | [An install for workers and drivers](client-install.md) | A second build of the same source, with no C and none of the server's libraries. | Yes |
+| [A model's own dump](models-send-their-own-dump.md) | It is asked for once, with no arguments, and what it would lose in silence is refused. | Yes |
+| [An overwrite names the state that it saw](if-match.md) | Over HTTP it needs `If-Match`, which the shard or the catalog judges. No request is timed. | Yes |
 
 ## Speed
 
@@ -86,6 +115,11 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | --- | --- | --- |
 | [What each step bought](speed.md) | Larger batches and native loops took the nodes from 8 cores to about 4. | The changes do, but exact seat labels have cost more since |
 | [Bounded steps](bounded-steps.md) | A gateway puts off whatever can close no round. One gateway a node was built, and cannot take a lost node's workers. | Yes |
+| [Seats' times as columns](times-as-columns.md) | A report has one column of times for each cause, so silent machines add no work. It has the storm's roofline, and the plan for named holders. | Yes |
+| [The second after a node is lost](after-a-lost-node.md) | A new leader hears each round described about thirty times. Three small changes gave a p99 of 965 ms against 983 to 1,074. It has the ranked plan for the storm's tail. | Yes |
+| [One shard a fault](one-shard-a-fault.md) | Relays move to mix zones and standbys, and a new leader commits and seals before it reads. p99 was 974 ms against 1,047 on one machine, and 952 and 1,019 on another. It says what keeps the storm from 915. | Yes |
+| [Bursts in the tail](bursts-in-the-tail.md) | Handshakes run between a gateway's steps, which took about 55 ms from `storm-machines`' p99, and local links are not compressed. It lists the bursts that keep both storms from their aims. | Yes |
+| [A leader that is catching up](catching-up.md) | A fault's backlog is no overload, and steps are bounded for jobs that start together and for small rounds. Loads that fill a leader's core still skip starts. | Yes |
 | [The storm's slowest rounds](storm-tail.md) | Crowds that waited to be greeted held up healthy shards' results. The order of the work mattered more than its cost. | Yes |
 | [A gateway's table](gateway-table.md) | Native passes over one table, and news only of unanswered seats, took a fifth off gateways. Cold code keeps them far from the roofline. | Yes |
 | [A gateway in C](native-gateway.md) | Loops over results moved to C, which halved the gateways' CPU. | Yes, and its rules now have [definitions in Python](rules-in-python.md) |
@@ -99,6 +133,7 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Failover](failover.md) | Garbage is collected in small steps, and the election timeout stays at 130 ms. | Yes, but a follower [no longer waits that long](entry-cost.md) for a silent node |
 | [Direct TLS](direct-tls.md) | Encrypting in bulk saves a tenth of a gateway. The aim was missed. | Yes |
 | [Relays](relay.md) | One link carries all of a machine's workers, and sends less than they would. | Yes, but [acknowledged tasks](facts-about-seats.md) replaced its guess at what had arrived |
+| [Tokens that expire](token-expiry.md) | The catalog counts a token's time down by no wall clock, and then revokes it. | Yes |
 | [Teams](teams.md) | A token carries its team, and the replica that has a job checks it. Each group keeps its own audit log. | Yes |
 | [One node a round](one-node-a-round.md) | A relayed round goes to a few gateways on its leader's node, so a lost node delays only its own shards. | Yes |
 | [Mending relays](mending-relays.md) | A parent holds the socket and forks another, and a relay keeps its workers through an outage. | Yes |
@@ -111,16 +146,21 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [Bundles](bundles.md) | Small rounds share their deal, their holds and their reports until they differ. | Yes |
 | [Rounds in columns](rounds-in-columns.md) | A job's like submits, openings and seals are logged and applied together, and history packs them. | Yes |
 | [Small rounds](small-rounds.md) | Fewer looks and shared deals cut a round's cost by a quarter. One leader seals about 1,400 a second, against an aim of 4,000. | The changes do. [Quiet rounds](quiet-rounds.md) outdate its figures |
+| [Many keys](many-keys.md) | Random keys wait in memory and enter the index in order, and a filter rules out new ones. | Yes |
+| [Lone rounds, and inputs of 64 KiB](lone-rounds.md) | Two small changes took at most 7% off a round, and the aim of 5 ms was missed. A gateway's window for inputs follows its rate. | Yes |
+| [Copies, garbage and serial reads](copies-and-garbage.md) | Large frames are copied less, a large input goes to one gateway, and exports read from a follower. A lone round gained nothing. | Yes |
 
 ## Operating
 
 | Decision | Outcome | Does it stand? |
 | --- | --- | --- |
 | [Balancing](balancing.md) | A steward moves leaders and workers by measured load and speed. Jobs stay in their shards. | Yes |
+| [The format switch](format-switch.md) | A field is marked with its number, and left out until the catalog puts that in force. | Yes |
 | [The supervisor](supervisor.md) | It imports once and forks, and no child can outlive it. | Yes |
 | [Secrets on disk](secrets-on-disk.md) | Secrets get a `.gitignore`, and a token never goes to another machine in the clear by default. | Yes |
 | [Host names](host-names.md) | Lookups are shared, and the last answer serves while name servers are slow. | Yes |
 | [Dependencies](dependencies.md) | A library must take a hot loop out of Python, or do a job that is risky to write again. | Yes |
+| [`--trust-view` allows only a recovery](trusting-a-view.md) | The view stays on trial, and the admin's token is checked against the node's log of the catalog. | Yes |
 
 ## Checking
 
@@ -133,7 +173,12 @@ the code of its day, so file names and figures in it may be old. [The manual](..
 | [The drill's audit](drill-audit.md) | A living worker's seat must be owed, except as the promises allow. | Yes |
 | [One record](one-record.md) | Tests on real processes share one checker. Three checkers remain, against an aim of two. | Yes |
 | [An independent check](independent-check.md) | A checker written from the promises alone, with real workers in processes. | Yes |
-| [CI's steps side by side](quick-ci.md) | Two stages, with cores of its own for each step. | Yes |
+| [CI's steps side by side](quick-ci.md) | Stages, with cores of its own for each step, and less work for the same checks. | Yes |
+| [Steady client tests](steady-client-tests.md) | One test's garbage stopped a later test's workers for a second. Injected stalls and logged margins found the rest. | Yes |
+| [Steady fault tests](steady-fault-tests.md) | Why tests on real processes failed by chance, and why `recover` did nothing on slow disks. | Yes |
+| [Steady interface tests](steady-interface-tests.md) | Freezes and slow syncs found the tests that a stall could fail. The margins of the timed tests. | Yes |
+| [Helm](helm.md) | Founding a cluster once, with no seeding by hand. | Yes |
+| [Batches](batches.md) | Each task is a coroutine that waits for its place in a call. | Yes |
 
 ## Records of runs and reviews
 
@@ -145,6 +190,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | About 50 ms of p99, 0.3 cores and 130 ms of failover in the storm. | Yes, and [0.7.0's](cost-of-0.7.0.md) and [0.8.0's](cost-of-0.8.0.md) add to that |
 | [The baseline](baseline.md) | The first whole system carried the storm on 9 cores, with a p99 of 1.7 s or more. | As a point of comparison |
 | [The figures of 0.1.0](figures-0.1.0.md) | [The storm](storm-0.1.0.png) had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
+| [The figures of 0.5.0](figures-0.5.0.md) | The relayed storm had a p99 of 938 to 996 ms on 3.9 to 4.6 cores. It also has 0.8.0's small rounds. | The figures are old |
 | [Figures from before 0.4.0](figures-before-0.4.0.md) | The relayed storm had a p99 of 1.0 to 1.3 s on 4.5 to 6.2 cores. | The figures are old |
 | [Figures from before 0.2.0](figures-before-0.2.0.md) | Behind relays, three machines carried the storm with a p99 of 1.0 to 1.6 s. | The figures are old |
 | [The figures of 0.2.0](figures-0.2.0.md) | On one machine with TLS, the storm's p99 was 1,046 ms behind relays. Direct, it was slower than on 0.1.0. Two harder scenarios broke promises. | The figures are old |
@@ -152,6 +198,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
 | [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. A fleet on 100 machines keeps them, and those on 497 and 997 did not. | The first half is of 0.2.0 |
+| [Where the time goes](where-the-time-goes.md) | The storm on 1,000 machines, phase by phase. Its best run had a p99 of about 1,500 ms, and three broke promises. | Yes |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
 | [A newcomer's review](newcomer-review.md) | It led to a glossary, a theory on each hard module, and two missing tests. | Yes, and it lists what is still open |
@@ -235,7 +282,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [109](bug-109-foreign-history.md) | A node served another cluster's history as its own |
 | [110](bug-110-key-records.md) | A key lost its record while a round still needed it |
 | [111](bug-111-catalog.md) | A late copy of a create brought back a deleted job (the catalog's side) |
-| [111](bug-111-http.md) | An HTTP request that lay unread in a frozen node undid a later one |
+| [111](bug-111-http.md) | An HTTP request that lay unread in a frozen node undid a later one. Overturned by [`If-Match`](if-match.md) |
 | [111](bug-111-late-copies.md) | A late copy of a submit or a change undid a later call (the shard's side) |
 | [112](bug-112-ctrl-c.md) | Ctrl-C of one `submit` withdrew another run's inputs |
 | [113](bug-113-stale-replica-serves-deleted-job.md) | A replica that was behind served a deleted job |
@@ -465,7 +512,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [521](bug-521-drain-hides-a-worker.md) | A drain gave a false `complete` |
 | [522](bug-522-vote-closes-too-soon.md) | A vote closed while a seat could still change it |
 | [523](bug-523-own-trouble-in-short-rounds.md) | In 2 s rounds, the cluster's own trouble passed for workers' silence |
-| [524](bug-524-restart-opens-the-queue.md) | A restart of the workers opened a job's whole queue |
+| [524](bug-524-restart-opens-the-queue.md) | A restart of the workers opened a job's whole queue. Its margin by price is [overturned](budget-without-a-price.md). |
 | [525](bug-525-isolated-handlers-differ.md) | An isolated handler silently gave another answer than it did unisolated |
 | [526](bug-526-one-chooser.md) | Graded keys were paid for again, or a run went to the wrong version |
 | [527](bug-527-changing-files.md) | `submit` graded text that no file held, or lost a first record |
@@ -550,7 +597,7 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [900](bug-900-silent-review.md) | An upgrade could pass over a replica that was still checking its log, and advised giving up data |
 | [921](bug-921-paced-behind-the-gil.md) | Pacing made a busy worker's large results late |
 | [1120](bug-1120-period-index-dropped.md) | A frame's index of periods was dropped as row numbers |
-| [1121](bug-1121-model-with-date-and-binary.md) | A model with a date beside binary data was refused |
+| [1121](bug-1121-model-with-date-and-binary.md) | A model with a date beside binary data was refused. Overturned by [a model's own dump](models-send-their-own-dump.md) |
 | [1122](bug-1122-example-worker-behind-a-balancer.md) | The JavaScript worker lost its seats behind a load balancer |
 | [1060](bug-1060-run-split-over-versions.md) | One run was graded by two sound versions |
 | [1061](bug-1061-smoke-test-draws-a-file.md) | A smoke test drew a graded file to its version |
@@ -561,11 +608,11 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1080](bug-1080-seats-held-with-no-worker.md) | Rounds that no worker had held their seats for late work |
 | [1020](bug-1020-sound-workers-benched.md) | Sound workers were benched, and later votes were complete without them |
 | [1021](bug-1021-election-restarts-grace.md) | An election started a round's `grace` again |
-| [1123](bug-1123-dead-machines-awaited.md) | A dead machine's seats are awaited past the patience |
+| [1123](bug-1123-dead-machines-awaited.md) | A dead machine's seats were awaited past the patience |
 | [1001](bug-1001-spare-that-cannot-join.md) | `node remove` waited for ever on a spare that could run no replica |
 | [1002](bug-1002-audit-past-its-limit.md) | One team's events hid all others from an admin |
 | [1003](bug-1003-refused-beside-idle-shards.md) | A periodic job was refused while other shards had room |
-| [1240](bug-1240-subclass-fields-dropped.md) | A pydantic model dropped the fields of a subclass that it held |
+| [1240](bug-1240-subclass-fields-dropped.md) | A pydantic model dropped the fields of a subclass that it held. Overturned by [a model's own dump](models-send-their-own-dump.md) |
 | [1241](bug-1241-version-of-a-stopped-round.md) | `(as round N)` took any version if that round got none |
 | [1242](bug-1242-iterable-sent-empty.md) | A pydantic model's `Iterable` field was sent empty |
 | [1004](bug-1004-recover-waits-for-a-new-node.md) | `recover` refused because of a sound new node |
@@ -574,6 +621,22 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1041](bug-1041-drain-waited-for-a-dead-relay.md) | A draining worker waited for a dead relay, and lost its last save and spend |
 | [1042](bug-1042-last-reply-with-no-newline.md) | A command's last reply was dropped if it had no newline |
 | [1260](bug-1260-result-behind-a-blocked-loop.md) | An async handler's result waited while the next handler blocked the loop |
-| [1261](bug-1261-stall-at-the-end-of-a-drain.md) | A short stall of the gateways at a drain's end lost saves and spend |
+| [1261](bug-1261-stall-at-the-end-of-a-drain.md) | A short stall of the gateways at a drain's end lost saves and spend. What was left is [traced](confirmed-saves.md#stale-states-after-a-short-stall). |
+| [1301](bug-1301-oversize-results-drawn-again.md) | A result over 1 MiB was drawn again, and its round was `complete` |
+| [1305](bug-1305-drain-at-a-limit-on-threads.md) | SIGTERM crashed a worker that was at its limit on threads |
 | [1100](bug-1100-panel-matched-with-some-workers.md) | A panel was matched with only some of its workers, and lost seats |
+| [1400](bug-1400-awaited-again-after-an-election.md) | An election starts the wait for a seat's first worker again |
+| [1401](bug-1401-drained-worker-awaited.md) | A seat with no worker awaited one that had drained |
+| [1402](bug-1402-old-connection-awaited.md) | A seat awaits the connection that a worker left open |
+| [2200](bug-2200-a-move-beside-dead-machines.md) | A relay's move made rounds wait for dead machines |
+| [1440](bug-1440-idle-gateway-hid-an-outage.md) | A gateway with no workers missed its own freeze, and so hid an outage |
+| [1540](bug-1540-silence-at-a-starved-gateway.md) | A silent worker on a starved gateway made the live count unknown |
 | [1124](bug-1124-large-entries-depose-a-leader.md) | Large entries cost a sound leader its lead |
+| [1318](bug-1318-batches-that-never-grew.md) | Inputs of 64 KiB went one for each commit |
+| [1420](bug-1420-a-fourth-worker.md) | A seat can go to one worker more than its attempts |
+| [1920](bug-1920-a-refill-copied-damage.md) | A refill copied damage that no scrub had found |
+| [1980](bug-1980-queues-at-a-node.md) | A queue at a node made live workers silent |
+| [1981](bug-1981-first-seconds.md) | A large fleet's first seconds of work skipped starts, and a starved node was passed more shards |
+| [1921](bug-1921-batches-timeouts-and-order.md) | A batch's tasks timed out for other tasks' calls, and could get each other's results |
+| [2300](bug-2300-late-starts.md) | Inputs start late beside idle workers |
+| [2380](bug-2380-patience-with-no-gateway.md) | The patience ran while the leader had no gateway |

@@ -27,5 +27,22 @@ Just after a worker's death, a contested round that lacks it gives out some task
 
 **Tried.** A new leader assumed a guess wherever the live workers could have filled more of an inherited round's seats. That failed `make test-simulated`, and was dropped untraced.
 
-**Limits.** A leader's guess is not logged, so after an election in the same round such a seat is `unoffered` again.
-A worker that is counted twice is not noticed at a gateway with over 256 of the panel's workers. The leader does not match if some gateway has over 128 sets of tags.
+## Checking the seats when labelling
+
+**The problem.** Three triggers were left: an election after a guess, over 128 sets of tags on a gateway, and a worker counted twice among over 256. A model's review then found a plain one.
+With each replacement started before its drain, 4 of 397 simulated rounds were `complete` on five judges of six. A two-tag worker had taken the common tag's seat, and the rare tag's worker then drained.
+That choice was right when it was made, so no better matching could help.
+
+**The rule.** A seat that lacks a worker is `unknown` if a live worker with its tag sits for another, whose seat a spare worker could have had, directly or through further trades.
+It is worked out at each look from the rolls, the holders and the results, so it needs no log and has no limit on size. It replaces the leader's note that it had guessed.
+
+| Weighed | Why not |
+| --- | --- |
+| The review's four lines, which compare a tag's seated workers with its filled seats | By reading: a worker that answered and then drained hides one that sits elsewhere. And a spare worker of an unrelated tag would make every round of a steady fleet `partial`. |
+| Take the task back and deal both seats again | It pays twice, and a result that is in cannot be taken back. |
+
+**Cost.** Such a round waits for a newcomer, or until its deadline. A panel with several tags on one worker, and a seat that lacks a worker, makes gateways name the workers of all its tags.
+
+**Tests.** `tests/seats/test_rolling_panels.py`, of which 7 cases fail without the rule, and the simulator's `rolling` workload. Its checker now requires such a seat to be owed.
+The rule's planted removal is caught by 11 seeds of 30. Fourteen stories that only drained two-tag workers, or turned the matching off, caught it in none of 10 to 30 seeds each.
+The story that works has too few workers for the floors, and then replaces the one with a single tag.

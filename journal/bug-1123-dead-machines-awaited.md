@@ -1,6 +1,6 @@
 # Bug 1123: a dead machine's seats are awaited past the patience
 
-**Found by** the project's own drill, `storm-machines.toml --tls --relay 40`, at full size. **Open.**
+**Found by** the project's own drill, `storm-machines.toml --tls --relay 40`, at full size. [Every silence](every-silence.md) has since fixed it.
 
 **How it showed.** The audit finds seals whose seats were `unknown` for longer than the patience. These runs alternated on one 32-core virtual machine.
 Only the end of each one's output was kept, so some violations may be of other kinds.
@@ -23,4 +23,4 @@ The audit allows 2 s and the patience from a death. A worker that died just befo
 
 One run with 4,000 workers and 50 jobs of 1,000 seats, on five cores and without TLS, had no violation, and every round was complete. So that size cannot test a fix.
 
-**Test.** `tests/known/test_1123_dead_machines.py`.
+**Test.** `tests/drill/test_dead_machines.py`.

@@ -37,7 +37,8 @@ Its cost in speed was not measured. It was dropped for these reasons:
 nor give up a seat, for any job. To cover for it [made other jobs' rounds short](bug-232-stuck-worker-stays-live.md), and a freeze must leave the count within 2 s.
 So such a call drops its worker, as the manual says. At most the first second or so could be covered, by one of the two means that were tried.
 
-**What is left.** That, and a worker with 60 or more threads that compute. `tests/known/test_134_holding_the_gil.py` shows both.
+**Not a bug.** That, and 60 or more threads that compute, are freezes, and promise 6 has a frozen worker leave the count. Its seats get [the patience](every-silence.md), which is now at least 3 s
+wherever a round is its input's only chance. The manual says so, and the two expected failures are gone.
 
 **Tests.** `tests/worker/test_heartbeats.py`.
 

@@ -10,4 +10,4 @@
 
 **Test.** The last of `tests/rounds/test_overload.py`.
 
-**Cost.** Commits that are all slow by less than 0.3 s stop counting as lag after 3 s. Starts may still be shed for a few seconds after such a loss.
+**Cost.** Commits that are all slow by less than 0.3 s stop counting as lag after 3 s. Starts may still be shed for a few seconds after such a loss. [Measured timers](measured-timers.md#shedding) later ended that for light entries.

@@ -30,7 +30,7 @@ A digest cannot show what has had no effect on the state yet, nor a wrong entry 
 
 **Tests.** `tests/replica/test_witnesses.py` and `test_mending.py`, and `tests/faults/test_spoilt_memory.py` on real nodes. `tests/known/test_501_leader_that_differs.py` shows the spoilt quorum.
 
-**Cost.** A field in link protocol 9. Each reply waits for a round trip and a follower's apply, which used to come after it, and a follower's waits for up to a beat.
+**Cost.** A field in link protocol 9. Each reply waits for a round trip and a follower's apply, which used to come after it, and a follower's waits for up to a beat. The round trip was [later won back](one-round-trip.md).
 In two pairs of runs of `tools/time_panels.py` on four busy cores, that was within the noise: a lone round took 15 ms against 17, and 5,900 and 6,100 sealed a second against 4,300 and 6,100.
 A dispute takes a replay, a second copy of the state in memory, and an election.
 It may have made [bug 1124](bug-1124-large-entries-depose-a-leader.md) more likely.

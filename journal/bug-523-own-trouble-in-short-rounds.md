@@ -2,6 +2,8 @@
 
 **Found by** independent model testers of seals and of workers, and a model's review of loosened checks.
 
+[Every silence](every-silence.md) has since replaced the rules below for silent relays, only workers and links that fill.
+
 **How it showed.** Killing a relay gave the wrong winner in 6 rounds of 6. A full network gave 25 false `complete` seals in 267. A worker whose connection was
 half open lost its seat, though it was back in 0.1 s.
 
@@ -33,7 +35,7 @@ A frame that takes over 0.1 s to arrive at any gateway stops a short patience fo
 with too few workers `partial` for 3 s after each rebalancing.
 
 **What no rule can mend.** If a link stops with no warning, nine workers that go quiet for 1.2 s send the same bytes as nine that died. A death wave must not be awaited.
-`tests/known/test_523_full_link_beside_others.py` shows it.
+`tests/seats/test_full_links.py` shows it.
 
 **Test.** `tests/seats/test_stranded.py`. Three tests that pinned the old wait after a lost gateway now pin 3 s.
 

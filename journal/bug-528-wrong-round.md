@@ -9,9 +9,10 @@
 | `retry="thin"` reused 9 votes of 30. | Thinness was judged by the waves offered. | In a job with waves, an undecided round that lacks a result is judged by the job's whole fan-out. That is done on reading, so it holds for stored keys too. |
 | `latest_short()` timed out, or named a lower round. | It read a settled round in order, and took the last to settle for the latest. | It reads in any order, and trusts its note only if that has seen every short round, or is of the highest. |
 
-A seal does not say that it had waves. So a job that gained them by one update and lost them by another still reuses such a round.
+A seal did not say that it had waves, so a job that gained them by one update and lost them by another still reused such a round. Since format 10 a seal has `most_seats`.
+Replicas' digests cover each seal's stored bytes, so the field is left out where it is unset, or old logs would not replay. Seals from before are judged as above.
 
-**A held HTTP request** was first thought to be beyond any fix. But a node does see the delay if the connection has just opened, or part of the request has come.
+**A held HTTP request** (all of this is replaced by [`If-Match`](if-match.md)) was first thought to be beyond any fix. But a node does see the delay if the connection has just opened, or part of the request has come.
 If it then takes over a second to arrive, the front asks the shard's leader whether anyone has since used the keys or settings that the request would overwrite. If so it gets a 503, as after a stall.
 A held create is refused if the audit log has seen its name since, which goes by wall clocks. A delete is refused after any use.
 The first fix refused after any use of the job, and gave a slow attach a 500. An independent model tester found both.

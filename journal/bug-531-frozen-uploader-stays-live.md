@@ -16,10 +16,25 @@ A live worker must not suffer when reports are late. So it sends 16 bytes at eac
 | Date a frame by its first byte | A live uploader would leave the count. |
 | Limit the kernel's unsent bytes | A proxy or load balancer takes seconds of them at once. |
 
-**What is left.** A gateway gets the same bytes from a live worker and a frozen one until the buffers are empty, so it cannot mend these without dropping live uploaders:
+## Workers that do not pace
 
-- A worker of protocol 1, or one whose slow link leads to its relay: `tests/known/test_531_frozen_uploader.py`.
-- A link that gives each uploader under about 16 KiB a second, or that slows several times over in the middle of a value. That is worked out, and was not run.
+A gateway gets the same bytes from a live one and a frozen one until the buffers are empty, so it must refuse something.
+
+| Weighed | What it does |
+| --- | --- |
+| Refuse a value of over 64 KiB at its frame's header | A model's review proposed it. A header gives only the frame's size, and released workers put all their waiting results in one frame. So 40 answers of 2 KB, resent after a failover, would end a sound worker on any link. A final refusal also ends just the workers that have large values, and a round could then be `complete` on the small ones. It was not built. |
+| Count no bytes of an unfinished frame | A live uploader would be silent, and a round could be `complete` without it. |
+| **Send a worker away once a frame of over 64 KiB has taken 0.75 s** | Built. The refusal names the cure, and is one that workers retry, so a live worker keeps its seat in the base. Nothing changes on a link of 12 Mbit/s or more. |
+
+With 1 MB at 0.25 to 4 Mbit/s, a frozen worker is now silent within 1.1 s. Each gap between two reads counts for 0.25 s at most, so one stall of the link or the gateway sends nobody away.
+A live worker on such a link tries again and again, and its round is `partial` or `short`. The simulator's workers cannot pace, since they add frames of their own, so it runs with this limit off.
+
+**What is left.** Only the first was run:
+
+- Whole frames are signs of life, so a backlog of small ones keeps a frozen worker live until they have all arrived (bug 2007). No rule is known. A live worker's bytes are the same, and the answer to any question waits behind them.
+  One that is sent away resends them in one large frame, which would then never arrive.
+- A relay does not pace, and is meant to be on its workers' machine.
+- A link may give each uploader under about 16 KiB a second, or slow several times over in the middle of a value.
 
 **Tests.** `tests/liveness/test_uploads.py`.
 

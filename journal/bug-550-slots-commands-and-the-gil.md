@@ -11,4 +11,4 @@ More threads for heartbeats would each need the TLS connection, which only its l
 
 **An exit in a native protocol's** `connection_made` or `connection_lost` is still unguarded on uvloop, since neither its methods nor its class can be replaced. No case is known, and it has no test.
 
-**Tests.** `tests/known/test_231_lasting_task.py`, `test_175_loading_after_reading.py` and `test_134_holding_the_gil.py`.
+**Tests.** `tests/known/test_231_lasting_task.py` and `test_175_loading_after_reading.py`.

@@ -18,13 +18,13 @@
 - Three began 1.0 to 1.1 s after a save by a worker that had just resumed, at the end of its patience. The checker takes a handler's start for the time of its deal, so they may have been dealt before that save. The record cannot tell.
 - A worker that is killed before it has left a cut-off node has its last saves only there: `tests/known/test_813_saves_at_a_cut_off_node.py`.
 - After the fixes, the same record had no untrue `handler_error`, and 7 stale states in 988. Each went to a stand-in, beside a first worker that finished, and its save was made during a cut.
-- Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced.
+- Two of the drill's seals left out live workers' seats, as its fleet was leaving at the end. That is not traced. One run at a tenth of the size, after [every silence](every-silence.md) got the patience, broke no promise in 6,000 rounds. That rule does not change the patience of such long rounds, so this shows little.
 
 **Guessed wrongly.** At first a drain closed its old connection as it moved. A node that is only slow may not have read all of it by then, so it stays open.
 
 **A fix of the count, tried and undone.** It stayed unknown for up to 7.5 s while a running node could not take workers promptly. Six starved restarts then had no low count.
 But a node that loses packets looks the same, and the simulator found the count unknown for longer than promise 6 allows, even when only a restarted replica waited.
-The workers that the count lacks have not been heard yet, so it keeps that promise as it is. `tests/known/test_813_count_after_a_slow_start.py` shows it.
+The workers that the count lacks have not been heard yet, so it keeps that promise as it is. The manual says so, and `tests/liveness/test_count.py` pins it.
 
 **Tests.** `tests/worker/test_long_tasks.py`, `tests/worker/test_last_notes.py` and `tests/seats/test_stale_saves.py`.
 

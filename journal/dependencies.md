@@ -5,7 +5,7 @@ All are permissively licensed. `pyproject.toml` gives lower bounds for those who
 `requirements.txt` pins the versions that `make` and CI use, and `make pin` renews them.
 
 The product began with no native code of its own, so that `make demo` needed only Python. It now has
-[C modules](../docs/architecture.md#native-modules), which [halved its CPU](speed.md#from-8-cores-to-under-4) together
+[C modules](../docs/contributing/architecture.md#native-modules), which [halved its CPU](speed.md#from-8-cores-to-under-4) together
 with other changes. They use only Python's C API and libc, and need a C compiler and Python's headers to build. setuptools
 builds them from `pyproject.toml` alone, and so replaced hatchling. It has a lower bound and is not pinned. Workers and drivers have
 [an install without them](client-install.md). `make test-lowest` tries the libraries' lower bounds.

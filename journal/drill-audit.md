@@ -10,7 +10,7 @@ could 42 seats of 2,000, where only about 200 are still owed at the seal, and tw
 ## What replaced it
 
 The rule is turned around. A worker that runs unmuted is *due* at all times, less one exception: it has been without a healthy
-gateway or relay for longer than promise 4's grace. [docs/drills.md](../docs/drills.md#seats) has each bound. They were written from
+gateway or relay for longer than promise 4's grace. [docs/drills.md](../docs/contributing/drills.md#seats) has each bound. They were written from
 the promise, before the code that keeps it.
 
 | Choice | Other options | Why |

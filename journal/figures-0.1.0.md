@@ -7,7 +7,7 @@ sometimes wrong ([seats-as-state.md](seats-as-state.md)). Current figures are in
 
 Each run is `tallyhouse drill scenarios/NAME.toml --report OUT.json` with default settings, at commit `49d6f7a` unless
 stated, on a 32-core AMD EPYC virtual machine with Python 3.11. The three nodes and the fleet share that machine, one disk
-and loopback. [Drills](../docs/drills.md) defines each figure. The fleet takes about 11 cores, or 16 with TLS. The hosts have other
+and loopback. [Drills](../docs/contributing/drills.md) defines each figure. The fleet takes about 11 cores, or 16 with TLS. The hosts have other
 tenants, and one build's CPU figure differs by up to a factor of 2 with their load. Compare only runs that alternate.
 
 ## Full-size scenarios
@@ -77,7 +77,7 @@ One run each at `67be93e` or before, on a slower machine. None broke a promise. 
 **TLS about doubles the CPU**, since gateways then read and write each socket from Python. With it, the fleet and
 the cluster nearly fill one machine, and the fleet's own lag is in the answer times. [Scaling](../docs/scaling.md) has TLS on separate machines.
 
-[Overload](../docs/overload.md) has the figures for a cluster that gets less CPU than its load needs.
+[Overload](../docs/contributing/overload.md) has the figures for a cluster that gets less CPU than its load needs.
 
 ## Twenty minutes
 

@@ -54,7 +54,7 @@ This is one run of `python tools/time_paths.py`. The command line's times includ
 
 ## On separate machines
 
-Each row is one run of [`tallyhouse drill`](../docs/drills.md#across-machines) with TLS on. Cores are those of the nodes'
+Each row is one run of [`tallyhouse drill`](../docs/contributing/drills.md#across-machines) with TLS on. Cores are those of the nodes'
 or the relays' processes, without the tunnels. Violations cover the warm-up too; the other figures do not.
 The journal has every run, and the causes of the misses, for [three machines](real-machines.md#the-storm-on-three-machines)
 and for [larger clusters](scaling-out.md).
@@ -73,7 +73,7 @@ machines, and lagged by at most 10 ms at p99. One leader's machine went silent a
 
 All three runs miss the bounds on p50, p99, failover and CPU. The worst also skipped 0.25% of its starts after its slow failover, so it has no p99.9.
 
-The slowest rounds are those of the shard that a silent node led, since each round has [one node](../docs/architecture.md#a-rounds-home) for its home.
+The slowest rounds are those of the shard that a silent node led, since each round has [one node](../docs/contributing/architecture.md#a-rounds-home) for its home.
 They wait for the election, and for that node's relays to switch. More shards did not help, and cost more CPU.
 With 1,000 relays of 40 workers (`storm-machines.toml`), p99 was 1,329 and 1,864 ms. [The journal](one-node-a-round.md) has every run.
 

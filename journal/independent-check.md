@@ -595,7 +595,7 @@ had written none of that code made it. It also made the fixes below, so those ha
 | Promised | Where | How it was tried |
 | --- | --- | --- |
 | 1, 2. Counted once; one seal for all | [Concepts](../docs/concepts.md#the-promises) | Every task, result and outcome against every node's seals and contributors |
-| 3. On time; sheds only new work; inputs wait for slots | Concepts, [overload](../docs/overload.md) | A job with a 1 s deadline, timed while there was a majority and at most one node was starved |
+| 3. On time; sheds only new work; inputs wait for slots | Concepts, [overload](../docs/contributing/overload.md) | A job with a 1 s deadline, timed while there was a majority and at most one node was starved |
 | 4. A seat leaves the base only on evidence about workers | [Seats](../docs/seats.md) | No worker dies, so no seat may be silent or unoffered |
 | 5. Late work | Concepts | `tests.promises chaos`, and a job that carries late work |
 | 6. The live count | Concepts | Never above the fleet, and exact from 4 s after a fault; `chaos` holds it to 2 s |
@@ -804,9 +804,46 @@ and no worker ever had those seats. With `floor=1` such a round would be `short`
 
 - **Stricter.** Any starved process used to excuse a seat outside the base, though promise 4 allows only evidence about workers. Now only a starved process
   of workers does. That still excused six of the seven rounds above, so they were judged by a rule that excuses no silent seat that no worker had.
-- **Looser.** Four runs reported starts that were skipped while every gateway was frozen or within 5 s after, which [overload](../docs/overload.md) allows.
+- **Looser.** Four runs reported starts that were skipped while every gateway was frozen or within 5 s after, which [overload](../docs/contributing/overload.md) allows.
   The table leaves those out, and the checker now allows them.
   A cancelled round may seal early, and its key may run again. A submit may be refused as `Overloaded` without a majority, or on a starved machine.
+
+## The fifteenth check, of 0.9.0
+
+[tools/record](../tools/record/README.md) gained loads and checks for stored values, following jobs, several seats, weights, continuous backups, and workers and relays of 0.8.0.
+Its README lists the promises and which are checked. Each of 28 new planted errors was caught. Every run had four cores, on a machine that was otherwise 60 to 90% busy.
+
+The 19 runs had 266 faults, 125,510 seals and 451,411 receipts, of which old workers had about 37,000. They followed 19,919 source rounds and read back 14,632 stored results.
+**None lost a receipt or an object, counted twice, gave a wrong value, or fed a follower twice or not at all.**
+
+| Runs | Faults | Found |
+| --- | --- | --- |
+| Older loads, direct and relayed, 5, one with old workers | 75 | 67 late seals in two runs: see below |
+| New loads, direct, 6 | 72 | Slow stored saves |
+| New loads with relays and the old release, 5 | 72 | **A round `complete` without a live worker** |
+| New loads with power cuts and disk faults, 2; on five nodes with TLS, 1 | 47 | Slow stored saves |
+
+- **Bug 2320, mended.** A task that missed the store with under a second left failed its seat, as after `Retry`, and so left the base. With `quorum=1`, four workers and the folder
+  away, rounds with deadlines of 2.5 and 3 s were `complete` on two. The task now rests until no round would take its result, and they are `partial`. Failing it at the deadline
+  would not do: the recorded failure came 0.08 s after that, and its round sealed 0.17 s later. Trying again past the deadline would hold slots through an outage.
+- **Bug 2321, open.** Beside one frozen or cut-off node, saves of 70 KB took up to 6.1 s to confirm. No confirmed save was lost. Away from faults their median was about 0.25 s, four times a
+  small save's, and 1.2 s in the busiest run. The checker allows uploads 3 s.
+- **Late seals.** 65, in one run, came as syncs of the shared disk took 0.4 to 1.4 s. The same loads had none with the cluster in `/dev/shm`, where later runs kept it.
+  Two reached their reader 1.01 and 1.13 s past the deadline, as a leader was cut off just after a node was replaced, with 5 to 8% of the CPU stolen. That is not traced, and 13 more such cuts did not repeat it.
+- **The checker's own errors.** It took a follower's withheld round for one that started in a pause, and did not see an old worker fail a stored input. It also expected states
+  to be deleted at once, though a killed backup holds that up for 10 minutes. One state outlasted its round by 30 s beside frozen nodes, probably as a repeated confirmation keeps it for the window for late work.
+
+### After the last fixes
+
+Seven runs of 90 s, with the same seeds, were repeated twice. Each had four cores, and its cluster in memory. None lost or doubled a receipt, or gave a wrong value.
+
+| Commit | Runs | Faults | Seals | Receipts | Found |
+| --- | --- | --- | --- | --- | --- |
+| f64c38c6 | 6, as another cluster took the seventh's ports | 74 | 23,382 | 120,121 | 45 late seals in one run |
+| f7084c38 | 7 | 92 | 49,289 | 180,313 | Nothing |
+
+The late seals were all of one job, and reached their reader 1.1 to 1.9 s past a deadline of 1 s. They opened during or just after a cut of one node of four, 3 s after a cut of all four had healed.
+The machine was about 90% busy. They are not traced, and the commit between the two rows was not aimed at them.
 
 ## Wrong guesses
 

@@ -5,7 +5,7 @@ This describes commit 88e5298f, which was [held back](held-back.md).
 ## The problem
 
 With 1,000 relays about 600 of the storm's rounds took over a second, where its bound allows 150. Each run with a starved node broke a promise.
-A [metered run on separate machines](large-runs.md#where-separate-machines-lose-time), in which one node happened to be starved, showed the causes below.
+A metered run on separate machines, in which one node happened to be starved, showed the causes below.
 
 ## A cut
 
@@ -52,7 +52,7 @@ A node that is stopped as a whole has every core when it runs, so shedding its w
 ## What they gained
 
 The changes were measured only together, and beside other work. On one 32-core host, with those for a cut and a starved node, the p99 was 1,092 ms against 1,108, and the relays took 5.0 cores. **Both aims are missed.**
-On [slower machines](large-runs.md#with-those-causes-mended) the p99 went from 1,411 to 1,173.
+On slower machines the p99 went from 1,411 to 1,173.
 
 While a tenth of 1,000 relays restart, a node's worst second now has 14,400 packets, against 17,100. `frozen-site.toml` held every bound on 0.5.0: wide rounds that began half a second after the freeze took at most 1,025 ms.
 

@@ -30,7 +30,7 @@ skip starts, submitted inputs stay queued, and open rounds are never touched. A 
 | Confusion | Mend |
 | --- | --- |
 | `docs/seats.md` used base, deal, slot and gateway before saying what they are. | It defines them first. |
-| About forty private words were each defined in one module, and used in many. | [A glossary](../docs/glossary.md) |
+| About forty private words were each defined in one module, and used in many. | [A glossary](../docs/contributing/glossary.md) |
 | `rounds/leading/` has over thirty files, and nothing said where to start or who calls `label`. | The package's docstring lists the steps of an entry. |
 | `label` mixed `&` and `\|` without brackets, changed three sets in a line, and listed no invariants. | Named steps, and the invariants on top |
 | "Until the horizon has passed the verdict" and "greeted, which is no later" had to be decoded. | Both are spelled out, with the inequality. |

@@ -55,3 +55,76 @@ The real-process tests ran in a loop for an hour, four or five at once on three 
 
 These failed only on starved cores, and their bounds stand: the grading run, whose poison's neighbours take about 4 s of their 5 on a busy host; the rewards example, which
 takes 2.6 s of 4; and the queues' trial, whose backup must end while a 20 s input still runs.
+
+## A host that withholds CPU
+
+One run took 62 minutes, and failed seven steps and 58 tests on real processes, which passed on a quiet machine. There were two causes.
+
+- **The host withheld 20 to 55% of the CPU** whenever all cores were busy, in stalls of seconds. So the simulator now runs first, as a probe. If a tenth is withheld from it, the steps that judge time run one group at a time. No test is run again or excused.
+- **The grading run compiled NumPy,** twice, on the cores of the newest Python's tests: the pinned version had no wheel for it. I had taken those timeouts for the host's too. It now installs the versions that its own Python has.
+
+## Too dense for a quiet host too
+
+With every step of the last stage at once, 95% of the cores were busy, and six tests on real processes failed with nothing withheld. One showed a real fault: with none of its workers back yet, a new leader gave an old version's stored grades.
+The other five judge time. So that stage is now two, with a test process for every two cores, and two more tests have the mark `timed`. CI then took 39 minutes.
+
+`test_a_wave_of_silence_then_nearly_all_then_a_new_fleet` failed one run of four at full scale, and refused a landing. [Its cause](short-pauses.md) was the collector of its workers' process.
+
+## Less work for the same checks
+
+Of those 39 minutes, the sanitizers took 12.5, nearly all for `tests/seats`, and two stages of real processes took 21. The figures below are from four cores of a busy machine,
+where the same run's CPU time varied by half. So variants ran side by side.
+
+| Change | Gain by itself |
+| --- | --- |
+| The bench steps a gateway as its server does: when something has arrived, or at `wake_at`. It had stepped each one every 5 ms. | A sample of 71 tests went from 67 s to 24. All of `tests/seats` took 970 s, against 3,160 in the last whole run. |
+| Counting supply names workers in C, and skips the bench's cases when nobody is benched. | About a sixth of that sample, with all 71 traces the same. Real gateways gain too. |
+| Tests fork a node's first run from a template that has its imports (`tests/node/forking.py`). | About 3.5 of the 5 CPU-seconds of each cluster's start. There are some 700. |
+| `tallyhouse serve` imports with the collector off. | 0.16 s of about 1. |
+| The tests are compiled once. With `PYTHONDONTWRITEBYTECODE` set, each of pytest's processes had rewritten them all. | Collecting went from 24 s to 8, in every step. |
+| Each release's sample runs beside the others, and the grading run installs once. | The longest group of `test-lowest` was 376 s. The install took 60 s. |
+| AddressSanitizer records no stack for each allocation. It detects the same. | 7% of a profile, which is less than the noise. |
+| Real processes have one stage, with three tests for five cores, not one for two. | Those of clients and workers took 0.87 core each, and those of faults about 1.05. So the stage should be under 60% busy. |
+
+Under the bench's new rule, 41 of the 71 traces are the same, 14 differ only in their times, and the rest in order too. The stories now also depend on `wake_at`.
+Four tests of throughput and shares missed their bounds, so they keep a step at each tick, and their old stories. One shows a small cost on real gateways that are otherwise idle:
+a far-off budget left 86% of the tasks, not 89%.
+
+| Tried or weighed | Result |
+| --- | --- |
+| Skipping only the steps of gateways with no round open | 69 traces of 71 were the same, but it took 46 s, not 24. |
+| Keeping a count until something changes | Not built. Every later input to the count would have to be remembered in its key. |
+| A quarantine of 1 or 16 MB, not 256 | No gain above the noise, and it would miss later uses of freed memory. `PYTHONMALLOC=malloc` stays for the same reason. |
+| `-O2` under the sanitizers | Not tried: our C is under 1% of their time. The interpreter has half, and the sanitizer's allocator a third. |
+| A Python built with profile feedback | 5 to 20% quicker. Not used, so that CI runs the Python that `make` finds. |
+| The simulator's `monotonic`, at 14% of a sampled profile | A wrong guess. py-spy stops a process at its system calls, and `perf` gave the whole kernel 2%. The rest is flat. |
+
+Denser runs found three tests that assumed an order. One planted a live count of 60 among 70, which is no error if seven workers were slow to move. One expected an update
+that is rightly refused when its third round has had to wait. One read `status` before the live count was known.
+
+Forked nodes also showed bug 2100. `test_recovered_splits` then killed two nodes of four while leaders were still changing, and failed 11 runs of 14, most on starved cores. In the three logs that were read,
+the group that ignored the order to recover had a survivor that had just led it. A second order was taken. [The cause](steady-fault-tests.md) was slow syncs.
+
+`test_dead_machines` still fails beside load, in 3 runs of 10 on saturated cores. In the two whose logs show anything, a node stalled and live relays left it. Rounds that were open then kept 20 seats `unknown` until their deadline,
+though every live worker had answered.
+
+Run whole on 32 cores, it took 1,159 s and passed. The run before it failed only on the newest Python, where isolated processes warned of a deprecated call.
+
+The next whole run failed `test_dead_machines`, and a test whose HAProxy bound a fixed port, which is mended. The first needs no load: it failed 7 runs of 50 with little beside it.
+I guessed that a gateway had lost all its relays, but such runs passed. In three of the four failures that were logged, a gateway with a silent relay then lost one from its count, as by a move for balance.
+A move earns 3 s of grace, which is about how long the dead's seats stayed `unknown`. It was [bug 2200](bug-2200-a-move-beside-dead-machines.md).
+
+## A long tail of rare failures
+
+Each whole run still showed about one new test that failed by chance, so repeats alone would have taken days. Three things found more.
+
+| Method | Found |
+| --- | --- |
+| Freezing processes, holding syncs and delaying dials | Incidental deadlines, and figures that were read while unknown: see [clients](steady-client-tests.md), [faults](steady-fault-tests.md) and [interfaces](steady-interface-tests.md). |
+| Tracing each failure to its cause | Five bugs in the product: a move beside dead machines, an old version's grade, a lapsed order to recover, a round declined after a restore, and a poison's neighbour. |
+| Reading every test on real processes, and asking what makes each assertion true | 34 tests that assumed an order. Few of them could be made to fail, so that gain is not measured. |
+
+I guessed that heavy tests' writes stalled the others' syncs, and thought of moving their folders to memory. A probe that synced every 50 ms saw up to 1.4 s while ten environments were being installed,
+but at most 0.4 s in a whole run of CI. So the tests keep their real disk.
+
+Before the reading, a whole run took 1,131 s. It failed one test by chance, and one that a move of code had broken. The next passed, in 1,112 s.

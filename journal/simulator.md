@@ -186,7 +186,7 @@ Each fault below has a direct test, but for the last.
 | 1 | A second seat was refused after its worker had moved on. Its first gateway still called it offered, so it was silent and the round **`complete`**. | A seat that is handed back anywhere needs a worker. |
 | 1 of 400 | A cluster that was killed in its first second lost the time for which it was down. | The clock is saved as soon as it is known. |
 
-About one seed in 1,200 still fails, and no run of 20,000 has yet been clean. [The simulator's page](../docs/simulator.md#figures) lists
+About one seed in 1,200 still fails, and no run of 20,000 has yet been clean. The [known issues](../docs/known-issues.md) list
 what is open.
 
 ### Planted bugs in the new code
@@ -412,7 +412,7 @@ In 102809, after two power cuts, three well nodes of five elected no leader for 
 Someone who had not written them compared the checks with those of cf1cad2 and with the promises' words.
 
 Seed 102809 was no bug. Every machine had rebooted, and a leader had won by every name. Three nodes froze before that
-[recovery's first entry](../docs/recovery.md#the-rules) was through. A rebooted replica joins the majority only "when its peers have confirmed it".
+[recovery's first entry](../docs/contributing/replication.md#the-rules) was through. A rebooted replica joins the majority only "when its peers have confirmed it".
 The simulator had counted a replica as confirmed once it held that entry. It now waits for the next.
 
 Four excuses were wider than the promises. Each was narrowed, and the product passed with no change.

@@ -49,7 +49,7 @@ and one report in flight may always carry late work. Five audited runs of `tools
 
 ## Still missed
 
-[Goodput](../docs/overload.md#limits) is not within a tenth of its peak, and seals are late. Side by side at 1,200 jobs, 0.5.0 gave 122,000 results a second with 822 late seals, and this 201,000 with 705.
+[Goodput](../docs/contributing/overload.md#limits) is not within a tenth of its peak, and seals are late. Side by side at 1,200 jobs, 0.5.0 gave 122,000 results a second with 822 late seals, and this 201,000 with 705.
 Another run of this gave 284,000 with none. Most such seals are on time at the leader. A job's calls all go through one front, whose searches for garbage take 0.3 s, and the client may then move them all.
 
 ## Constants

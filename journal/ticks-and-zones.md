@@ -53,7 +53,7 @@ Relays also stopped leaving 2 ms unused before each tick, and round an offer's a
 ## Why runs differed
 
 p99 is the 150th slowest of 15,000 rounds. In the two quietest traced storms, 176 and 244 rounds around the kill took over 915 ms, and p99 was 951 and 1,050.
-**Over half of them belonged to the two healthy shards**, which [homes](../docs/architecture.md#a-rounds-home) were meant to spare.
+**Over half of them belonged to the two healthy shards**, which [homes](../docs/contributing/architecture.md#a-rounds-home) were meant to spare.
 
 They were not at home. Each relay's workers are in one zone, and a node has about 33 relays, drawn by chance. About two nodes in three then have under three quarters of their share of some zone.
 Their rounds are [widened](bug-138-zones-left-out.md) to a gateway of another node. In one trace that was every round of two shards, and in the next most rounds of all three.

@@ -57,7 +57,7 @@ A model with one queue, where rounds open 0.4 s ahead and take 0.8 s. Each cell 
 ## Results
 
 On a quiet 32-core virtual machine, 34 s of the tool's load with no audit gave 319,000 results a second at 350 jobs, 338,000 at 600 and 277,000 at 1,400. No seal was late, and there was no election.
-[The manual](../docs/overload.md#limits) has the tool's own figures.
+[The manual](../docs/contributing/overload.md#limits) has the tool's own figures.
 
 One of the tool's four runs at 1,200 jobs had 277 late seals and broke promise 1, while its fleet lagged by 0.7 s. The tool did not then print which rule.
 A run with three busy loops on each of its cores finished nothing on time, and broke one rule of promise 1: 1.3 million results had no outcome when the drill ended. It found no receipt lost or doubled.

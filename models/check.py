@@ -46,6 +46,8 @@ CHECKS = [
     Check("loss", 3, 1, 3, 2, "NO_ROLL"),
     Check("loss", 3, 2, 3, 1, "NO_ROLL NO_UNANIMITY"),
     Check("loss", 3, 2, 3, 1, "NO_ADDRESSEE"),
+    Check("loss", 3, 1, 2, 1, "NO_SEAT"),
+    Check("loss", 3, 3, 4, 0, "NO_OWN_TERM"),
     Check("loss", 3, 1, 2, 2, "MAX_BAD=2"),
 ]
 

@@ -33,6 +33,7 @@ typedef Replica {
     byte seated; /* entries whose membership seats its present identity */
     byte vacant; /* entries whose membership leaves its seat vacant */
     byte acked; /* entries that it acknowledged from a seat */
+    byte held; /* entries that it has told others that it holds, from a seat of that entry's membership */
     byte present; /* ballots that will count its present identity toward everyone */
     byte seat_vote, any_vote; /* ballots that it granted: from a seat, and toward everyone */
     bit bad; /* its disk was old or empty, and it does not yet hold a committed entry that seats it */
@@ -124,7 +125,7 @@ inline new_identity() {
     me.present = 0
 }
 
-/* Election.stand. The trial before it tells the candidate everyone's identity: the roll. */
+/* Election.stand. The pre-vote before it tells the candidate everyone's identity: the roll. */
 #define MAY_STAND(t) (ROOM && ballots < LAST_BALLOT && t <= LAST_BALLOT && t > me.term)
 inline stand(t) {
     step_down();
@@ -181,8 +182,19 @@ inline recover() {
 /* Follower.append: any part of any leader's log, however late. A leader syncs its own log this way too. */
 #define ACKS(b, e) (ballot[b].open && entry[e].term == ballot[b].term && e > ballot[b].commit \
     && HAS(me.seated, ballot[b].head) && (!me.silent || e == ballot[b].head))
+#ifdef NO_OWN_TERM
+#define IS_OWN(b, e) 1
+#else
+#define IS_OWN(b, e) (entry[e].term == ballot[b].term)
+#endif
+#ifdef NO_SEAT
+#define IS_SEATED(e) 1
+#else
+#define IS_SEATED(e) HAS(me.seated, e)
+#endif
+#define TELLS(b, e) (IS_OWN(b, e) && IS_SEATED(e) && !me.silent && !HAS(committed, e))
 #define MAY_TAKE(b, e) (ballot[b].won && me.term <= ballot[b].term && HOLDS(ballot[b].head, e) \
-    && (!HOLDS(me.log, e) || ACKS(b, e) && !HAS(me.acked, e)))
+    && (!HOLDS(me.log, e) || ACKS(b, e) && !HAS(me.acked, e) || TELLS(b, e) && !HAS(me.held, e)))
 inline take(b, e) {
     if
     :: me.runs != b -> step_down()
@@ -192,11 +204,13 @@ inline take(b, e) {
     me.term = ballot[b].term;
     me.log = (HOLDS(me.log, e) -> me.log : e);
     for (i : FOUNDED .. e) { me.acked = me.acked | (HOLDS(e, i) && ACKS(b, i)) << i }
+    for (i : FOUNDED .. e) { me.held = me.held | (HOLDS(e, i) && TELLS(b, i)) << i }
     me.silent = me.silent && e != ballot[b].head
 }
 
-/* Leader._commit, at any time after the acknowledgements were sent. */
-#define MAY_COMMIT(e) (LEADS(me.runs) && entry[e].term == mine.term && COUNT(acked, e) >= QUORUM(mine.head))
+/* Leader._commit, at any time after the acknowledgements were sent, or after a follower applied the entry. */
+#define MAY_COMMIT(e) (LEADS(me.runs) && entry[e].term == mine.term \
+    && (COUNT(acked, e) >= QUORUM(mine.head) || HAS(committed, e) && e > mine.commit))
 inline confirm(e) {
     ADD(committed, e);
     mine.commit = e;
@@ -240,6 +254,15 @@ inline lose_disk() {
 
 /* After every step */
 
+/* Holders.commit. Whoever first could have heard from a quorum applies the entry, however old their word is. */
+inline learn() {
+    for (j : FOUNDED .. entries) {
+        committed = committed | (COUNT(held, j) >= QUORUM(j)) << j;
+        for (i : 0 .. N - 1) { r[i].held = r[i].held & ~(committed & BIT(j)) }
+    }
+    skip
+}
+
 inline check() {
     for (i : FOUNDED .. entries) {
         for (j : FOUNDED .. entries) {
@@ -280,7 +303,7 @@ inline forget() {
 }
 
 #define HIGH(x) (x.runs << 26 | x.term << 23 | x.vote << 20 | x.log << 17 | x.bad << 16 | x.seated << 8 | x.vacant)
-#define LOW(x) (x.acked << 15 | x.present << 10 | x.seat_vote << 5 | x.any_vote)
+#define LOW(x) (x.held << 23 | x.acked << 15 | x.present << 10 | x.seat_vote << 5 | x.any_vote)
 #define left r[j - 1]
 #define right r[j]
 #define SWAP(f) swap = left.f; left.f = right.f; right.f = swap
@@ -289,7 +312,7 @@ inline sort() {
         j = i;
         do
         :: j > 0 && (HIGH(left) < HIGH(right) || HIGH(left) == HIGH(right) && LOW(left) < LOW(right)) ->
-            SWAP(term); SWAP(vote); SWAP(log); SWAP(runs); SWAP(seated); SWAP(vacant); SWAP(acked);
+            SWAP(term); SWAP(vote); SWAP(log); SWAP(runs); SWAP(seated); SWAP(vacant); SWAP(acked); SWAP(held);
             SWAP(present); SWAP(seat_vote); SWAP(any_vote); SWAP(bad); SWAP(silent); SWAP(orphan);
             j--
         :: else -> break
@@ -326,7 +349,7 @@ active [N] proctype replica() {
 #endif
         :: else
         fi;
-        d_step { check(); note_repairs(); forget(); sort() }
+        d_step { learn(); check(); note_repairs(); forget(); sort() }
     }
     od
 }

@@ -4,6 +4,7 @@ import gc
 import os
 import signal
 import socket
+import sys
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -12,13 +13,18 @@ import tallyhouse
 from tallyhouse.cli import ONE_BLAS_THREAD
 from tallyhouse.config.profile import VARIABLE
 from tallyhouse.model.view import endpoint
+from tallyhouse.node import local
 from tallyhouse.node.ports import BLOCK_PORTS
 from tallyhouse.testing import tallyhouse_cluster  # noqa: F401
+from tests.node.forking import Forker
 
 settings.register_profile(
     "steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("steady")
+
+MOST_NEW_BLOCKS = 100_000  # of memory, which take about 0.1 s to collect
+FEWEST_BLOCKS = pytest.StashKey[int]()  # since the last collection between tests
 
 
 def pytest_configure():
@@ -30,6 +36,13 @@ def pytest_configure():
     signal.signal(signal.SIGINT, signal.default_int_handler)  # or they ignore it under a background shell
 
 
+@pytest.fixture(scope="session", autouse=True)
+def forked_nodes():
+    with pytest.MonkeyPatch.context() as patch, contextlib.closing(Forker()) as forker:
+        patch.setattr(local, "start_serving", forker.start)
+        yield
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Tests that share a cluster run in one process, so it starts once and always has the same history.
@@ -38,8 +51,8 @@ def pytest_collection_modifyitems(items):
     """
 
     def length(item):
-        timeout, idle, group = map(item.get_closest_marker, ("timeout", "idle", "xdist_group"))
-        return timeout.args[0] if timeout else 0, bool(idle), bool(group)
+        timeout, *others = map(item.get_closest_marker, ("timeout", "idle", "xdist_group", "slow"))
+        return timeout.args[0] if timeout else 0, *map(bool, others)
 
     for item in items:
         if "shared" in item.fixturenames:
@@ -50,6 +63,17 @@ def pytest_collection_modifyitems(items):
 def pytest_collection_finish():
     """Workers run in this process, and would miss their beats while the collector walked every test."""
     gc.freeze()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    """Collects a large test's garbage, which would otherwise stop a later test's workers for a second."""
+    stash, blocks = item.config.stash, sys.getallocatedblocks()
+    if blocks > stash.setdefault(FEWEST_BLOCKS, blocks) + MOST_NEW_BLOCKS:
+        gc.collect()
+        stash[FEWEST_BLOCKS] = sys.getallocatedblocks()
+    else:
+        stash[FEWEST_BLOCKS] = min(blocks, stash[FEWEST_BLOCKS])
 
 
 @pytest.fixture(autouse=True)

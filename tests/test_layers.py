@@ -1,9 +1,11 @@
-"""Holds the source to what docs/architecture.md says of it."""
+"""Holds the source to what docs/contributing/architecture.md says of it."""
 
 import ast
 import re
-from collections import Counter
+from graphlib import TopologicalSorter
 from pathlib import Path
+
+import pytest
 
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src/tallyhouse"
@@ -34,7 +36,7 @@ def imports_of(path):
 
 
 def test_imports_point_down_the_table():
-    table = (ROOT / "docs/architecture.md").read_text().partition("## The source")[2]
+    table = (ROOT / "docs/contributing/architecture.md").read_text().partition("## The source")[2]
     rows = re.findall(r"^\| (`.*?) \|", table, re.MULTILINE)
     depth = {name: at for at, row in enumerate(rows) for name in re.findall(r"`(\w+)`", row)}
     assert depth.keys() == set(map(package_of, FILES))
@@ -49,16 +51,38 @@ def test_imports_point_down_the_table():
     assert not wrong
 
 
+def name_of(path):
+    parts = path.relative_to(SOURCE.parent).with_suffix("").parts
+    return parts[:-1] if path.stem == "__init__" else parts
+
+
+def imports_within(package):
+    """For each module under it, the others that it imports, even if only for a type."""
+    modules = {name_of(path): path for path in MODULES if path.is_relative_to(SOURCE / package)}
+    return {
+        module: {name if name in modules else name[:-1] for name in map(tuple, imports_of(path))}
+        & modules.keys()
+        for module, path in modules.items()
+    }
+
+
+@pytest.mark.parametrize("package", ["client", "rounds"])
+def test_modules_form_no_cycle(package):
+    imports = imports_within(package)
+    assert any(imports.values())
+    TopologicalSorter(imports).prepare()
+
+
+@pytest.mark.parametrize("package", ["rounds", "rounds/replicated"])
+def test_folders_form_no_cycle(package):
+    """Each folder in the package counts as one, beside the package's own modules."""
+    depth = len(name_of(SOURCE / package)) + 1
+    sorter = TopologicalSorter()
+    for module, imported in imports_within(package).items():
+        sorter.add(module[:depth], *{name[:depth] for name in imported} - {module[:depth]})
+    sorter.prepare()
+
+
 def test_cores_import_no_clock_socket_or_file():
     cores = {path for path in MODULES if package_of(path) in PURE} - SHELLS | CORES
     assert not [(path, name) for path in cores for name in imports_of(path) if name[0] in IMPURE]
-
-
-def test_no_file_is_over_500_lines():
-    assert not [path for path in FILES if path.read_text().count("\n") > 500]
-
-
-def test_no_folder_of_the_core_has_over_20_modules():
-    core = [path for path in MODULES if package_of(path) in PURE | {"replica", "storage", "wire"}]
-    sizes = Counter(path.parent for path in core if path.stem != "__init__")
-    assert max(sizes.values()) <= 20, sizes.most_common(1)

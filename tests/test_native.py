@@ -16,8 +16,9 @@ from tallyhouse.gateway.seating import assignment, dispatch
 from tallyhouse.model import outcome, seal
 from tallyhouse.relay import workers
 from tallyhouse.rounds.leading.closing import verdict_rules
+from tallyhouse.rounds.leading.seating import unacknowledged
 from tallyhouse.rounds.replicated import run_rules
-from tallyhouse.wire import frames, mesh, relay, spans, worker
+from tallyhouse.wire import frames, mesh, relay, seat_times, spans, worker
 from tallyhouse.wire.census import QUIET
 from tallyhouse.wire.transport import tray
 from tests.test_layers import SOURCE
@@ -42,6 +43,11 @@ def packed(layout):
 
 CODES = re.findall(r"#define (\w+)", (SOURCE / "model/outcome.h").read_text())
 FACTS = {
+    "rounds/leading/seating/_unacknowledged.c": [
+        *laid_out("Dated", seat_times.DATED),
+        *laid_out("Holder", mesh.HOLDER),
+        *laid_out("Recipient", unacknowledged.RECIPIENT),
+    ],
     "wire/mesh.h": [
         *equal(values, "FLOAT INT BLOB", "KIND_"),
         *equal(worker, "ERROR ABSTAINED HELD RELEASED RETRYING", "KIND_"),
@@ -72,6 +78,7 @@ FACTS = {
     "gateway/presence/_scans.c": [
         *equal(leases, "CONNECTION_BITS"),
         *laid_out("Quiet", QUIET),
+        *laid_out("Away", packed(mesh.AWAY), "worker since"),
         f"CONNECTIONS >= {core.CONNECTIONS} && ZONES >= {roster.ZONES}",
         f"SPANS == {len(mesh.UNHEARD_SPANS_S)}",
         f"DEPTHS == {len(mesh.ROOM_DEPTHS)} && DEEPEST == {mesh.ROOM_DEPTHS[-1]}",

@@ -4,7 +4,7 @@ Start it on each node's machine, with the drill's own `--start-at`:
 
     python tools/serve_drill.py cluster/a scenarios/storm-machines.toml --profile admin.toml --start-at T
 
-For each second of the load it prints the machine's busy cores, and its packets in and out on `--interface`.
+`tools/storm/gauges.py` records what the machine does meanwhile.
 """
 
 import asyncio
@@ -17,8 +17,6 @@ import time
 from pathlib import Path
 
 import click
-import numpy as np
-import psutil
 
 from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import load_profile
@@ -55,28 +53,15 @@ async def harm(node, scenario, watch, clock):
             node.start() if event.do == "kill_node" else node.signal(signal.SIGCONT)
 
 
-async def count(scenario, interface, clock):
-    before = None
-    for second in range(-int(scenario.warmup_s), int(scenario.duration_s) + 1):
-        await clock.until(second)
-        cpu, packets = psutil.cpu_times(), psutil.net_io_counters(pernic=True)[interface]
-        after = np.array([sum(cpu) - cpu.idle - cpu.iowait, packets.packets_recv, packets.packets_sent])
-        if before is not None:
-            print(
-                "{} s: {:.2f} cores, {:.0f} in, {:.0f} out".format(second - 1, *(after - before)), flush=True
-            )
-        before = after
-
-
-async def serve(folder, scenario, profile, clock, interface, audit_s):
+async def serve(folder, scenario, profile, clock, audit_s):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     async with contextlib.AsyncExitStack() as stack:
         node, watch = Node(folder), Watch(profile)
         stack.callback(node.signal, signal.SIGKILL)
         await clock.until(-scenario.warmup_s - 5)
         await watch.open(stack)
-        await asyncio.gather(harm(node, scenario, watch, clock), count(scenario, interface, clock))
-        await asyncio.sleep(audit_s)
+        await harm(node, scenario, watch, clock)
+        await clock.until(scenario.duration_s + audit_s)
 
 
 @click.command()
@@ -84,16 +69,15 @@ async def serve(folder, scenario, profile, clock, interface, audit_s):
 @click.argument("file", type=Path)
 @click.option("--profile", required=True, help="The cluster's admin profile.")
 @click.option("--start-at", type=float, required=True)
-@click.option("--interface", default="eth0", type=click.Choice(list(psutil.net_if_stats())))
 @click.option("--audit-s", default=300, help="How long to go on serving after the load.")
-def main(folder, file, profile, start_at, interface, audit_s):
+def main(folder, file, profile, start_at, audit_s):
     scenario = scenarios.load(file)
     for event in scenario.node_events():
         if event.do not in ("kill_node", "pause_node") or event.target != "leader":
             raise click.UsageError("only the leader can be harmed, by kill_node or pause_node")
     clock = Clock(time.monotonic() + start_at - time.time() + scenario.warmup_s)
     with contextlib.suppress(asyncio.CancelledError):
-        asyncio.run(serve(folder, scenario, load_profile(profile), clock, interface, audit_s))
+        asyncio.run(serve(folder, scenario, load_profile(profile), clock, audit_s))
 
 
 if __name__ == "__main__":

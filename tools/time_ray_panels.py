@@ -1,4 +1,4 @@
-"""Times Ray on the panels of time_panels.py: 12 actors, fan-out 3 and instant calls.
+"""Times Ray on the panels of time_interfaces.py: 12 actors, fan-out 3 and instant calls.
 
 Ray is no dependency of the project, so install it apart. It replicates and stores nothing.
 Run this where only loopback exists, such as under `unshare -rn`, since Ray may look for a cloud around it.

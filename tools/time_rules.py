@@ -18,7 +18,7 @@ from tallyhouse.wire.mesh import RESULT, round_key
 
 ROUNDS, FANOUT, ENTRIES = 80, 2000, 30  # so an entry has 5,333 results
 TERMS = verdict_rules.Terms(FANOUT, 0.0, 2.0, 32.0, (0.0, 1.0), FANOUT, 2**26, 2**22, 0)
-RULES = 0.0, 1.0, FANOUT, 2**26, 2**22, 0, set()
+RULES = 0.0, 1.0, (), FANOUT, 2**26, 2**22, 0, set()
 
 keys = [round_key(job, 1) for job in range(1, ROUNDS + 1)]
 random, spent = Random(0), Counter()

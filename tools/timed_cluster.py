@@ -1,15 +1,12 @@
-"""What the tools that time a local cluster share: worker processes, an HTTP caller and counts."""
+"""What the tools that time a local cluster share: worker processes and an HTTP caller."""
 
 import asyncio
 import contextlib
 import http.client
 import json
 import multiprocessing
-import resource
 import sys
 import tomllib
-
-import psutil
 
 import tallyhouse as th
 
@@ -58,16 +55,3 @@ class Http:
 def elections(cluster):
     logs = "".join(cluster.log(node).read_text() for node in cluster.names)
     return logs.count("leading in term") - logs.count("passing shard")  # which is planned
-
-
-def cpu(cluster, workers=()):
-    """Seconds so far, by node and process name. The driver and the workers have no node."""
-    used = {
-        (node, name): sum(psutil.Process(pid).cpu_times()[:2])
-        for node in cluster.names
-        for name, pid in cluster.pids(node).items()
-    }
-    own = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
-    used["", "driver"] = sum(each.ru_utime + each.ru_stime for each in own)
-    used["", "workers"] = sum(sum(psutil.Process(w.pid).cpu_times()[:2]) for w in workers)
-    return used

@@ -7,16 +7,29 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 import_module("tallyhouse.streams").fill_closed_descriptors()
+import_module("tallyhouse.rerun")  # which notes how the program began
 
-_HOMES = ("errors", "values", "aggregates", "model.stopping", "client.sync", "worker")
+_HOMES = (
+    "errors",
+    "rerun",
+    "blobs",
+    "values",
+    "aggregates",
+    "model.stopping",
+    "model.question",
+    "client.sync",
+    "worker",
+)
 
 if TYPE_CHECKING:
     from tallyhouse import aio
-    from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, VectorMean, Vote
+    from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TensorMean, TopK, VectorMean, Vote
+    from tallyhouse.blobs import Blob
     from tallyhouse.client.sync import Client, Job, Round, Seal, connect
     from tallyhouse.errors import (
         Cancelled,
         Conflict,
+        Damaged,
         Expired,
         Forbidden,
         Invalid,
@@ -30,7 +43,9 @@ if TYPE_CHECKING:
         Unauthorized,
         Unavailable,
     )
+    from tallyhouse.model.question import key_of
     from tallyhouse.model.stopping import Lead, StdErr
+    from tallyhouse.rerun import is_isolated
     from tallyhouse.values import Scored, Weighted
     from tallyhouse.worker import Abstain, Outcome, Retry, Task, Worker
 else:
@@ -50,10 +65,12 @@ else:
 
 __all__ = [
     "Abstain",
+    "Blob",
     "Cancelled",
     "Client",
     "Collect",
     "Conflict",
+    "Damaged",
     "Expired",
     "Forbidden",
     "Histogram",
@@ -75,6 +92,7 @@ __all__ = [
     "Sum",
     "TallyhouseError",
     "Task",
+    "TensorMean",
     "TooLarge",
     "TopK",
     "Unauthorized",
@@ -85,4 +103,6 @@ __all__ = [
     "Worker",
     "aio",
     "connect",
+    "is_isolated",
+    "key_of",
 ]

@@ -75,6 +75,10 @@ class Expired(TallyhouseError):
     """The round, or its contributor list, is past the job's retention."""
 
 
+class Damaged(TallyhouseError):
+    """A stored object is missing, or is not what was uploaded."""
+
+
 class ShortRound(TallyhouseError):
     """The round sealed under its floor, so its value is not to be trusted."""
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from tallyhouse.config.profile import VARIABLE
+from tallyhouse.config.store import BESIDE_NODES
 from tallyhouse.node.local import LocalCluster
 
 if TYPE_CHECKING:
@@ -34,6 +35,8 @@ def _cluster(
     tmp_path_factory: "pytest.TempPathFactory", monkeypatch: "pytest.MonkeyPatch"
 ) -> Iterator[LocalCluster]:
     """Three fresh nodes, which clients and workers reach by default. Their logs are kept after the test."""
-    with LocalCluster(tmp_path_factory.mktemp("tallyhouse"), shards=2, gateways=1) as cluster:
+    with LocalCluster(
+        tmp_path_factory.mktemp("tallyhouse"), shards=2, gateways=1, store=BESIDE_NODES
+    ) as cluster:
         monkeypatch.setenv(VARIABLE, str(cluster.profile("admin")))
         yield cluster

@@ -26,3 +26,11 @@ def counted(count: float, noun: str) -> str:
 
 def utc(unix_time: float) -> str:
     return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def size(count_bytes: float) -> str:
+    for unit in "B", "KiB", "MiB", "GiB":
+        if count_bytes < 1024:
+            return f"{count_bytes:.4g} {unit}"
+        count_bytes /= 1024
+    return f"{count_bytes:,.4g} TiB"

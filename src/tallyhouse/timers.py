@@ -1,11 +1,12 @@
 """The timers of promise 4: how long a live worker may take to find its way back, and how long its seats wait.
 
-A round's **patience** is for any worker that stops being heard. A **grace** is the part of it in which a
-worker that has lost its gateway or relay dials another. Every way back must fit inside the longest grace, or
-a round could close without a worker that did nothing wrong. The assertions at the end hold that budget.
+A round's **patience** is for any silence: that of a worker, a link, a relay or a machine. A **grace** is
+the part of it in which a worker that has lost its gateway or relay dials another. Every way back must fit
+inside the longest grace, or a round could close without a worker that did nothing wrong. The assertions at
+the end hold that budget.
 
-A worker that the cluster's own trouble has put out of reach is **stranded**. Its seats stay in the base for
-the longest grace, however short the patience.
+A worker is **stranded** if its node or gateway was lost, or its relay's link closed. Its seats stay in the
+base for the longest grace, however short the patience.
 """
 
 # Signs of life.
@@ -34,9 +35,18 @@ RECONNECT_S = 0.75  # for a worker whose own connection has closed to be back at
 SEARCH_S = 4 * MOST_PATIENCE_S  # more after a forced recovery, when most of the nodes that it tries are dead
 
 
-def default_patience_s(deadline: float) -> float:
-    """A quarter of the deadline, or every way back if that leaves time to answer. At least a tenth."""
-    return min(60.0, max(deadline / 10, min(deadline - ANSWER_S, max(LONGEST_GRACE_S, deadline / 4))))
+def default_patience_s(deadline: float, is_only_chance: bool) -> float:
+    """A quarter of the deadline, and at least every way back.
+
+    A round whose late work joins the next one must keep its beat, so it leaves time to answer.
+    """
+    patience = min(60.0, max(LONGEST_GRACE_S, deadline / 4))
+    return patience if is_only_chance else affordable_s(patience, deadline)
+
+
+def affordable_s(wait_s: float, deadline: float) -> float:
+    """As much of a wait as leaves time to answer. A round can always spare a tenth of its deadline."""
+    return min(wait_s, max(deadline / 10, deadline - ANSWER_S))
 
 
 def grace_s(patience: float) -> float:
@@ -62,5 +72,5 @@ assert CONNECT_S <= FIRST_PATIENCE_S / MOST_BAD_NODES, (
 assert LEAST_PATIENCE_S < FIRST_PATIENCE_S / MOST_BAD_NODES
 assert MOST_PAUSE_S <= MOST_PATIENCE_S / MOST_BAD_NODES, "and so must one that refuses"
 assert FIRST_PAUSE_S + GREETING_S <= RECONNECT_S, "a worker whose connection broke is back at its node"
-assert default_patience_s(ANSWER_S) / 2 >= BROKEN_PAUSE_S, "and has knocked within a short round's patience"
+assert default_patience_s(ANSWER_S, False) / 2 >= BROKEN_PAUSE_S, "and has knocked within the least patience"
 assert GATEWAY_BEAT_S + BEAT_S < GATEWAY_SILENT_S, "a worker does not leave a gateway that is on time"

@@ -1,6 +1,6 @@
 """Users' inputs and results as bytes, and as JSON. Nothing is pickled.
 
-The encoding is MessagePack with string keys and four extension types, so that a worker in any language
+The encoding is MessagePack with string keys and five extension types, so that a worker in any language
 can take part. docs/aggregates.md has the layout.
 
 A dict's keys stay in the order that they were sent in, since a handler may write them into a prompt. So equal
@@ -11,13 +11,15 @@ import base64
 import contextlib
 import dataclasses
 import enum
+import hashlib
 import json
 import math
 import re
 import reprlib
 import struct
-from collections import Counter
-from collections.abc import Callable, Sequence, Set
+import sys
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Set
 from typing import Any
 
 import msgspec
@@ -25,29 +27,34 @@ import numpy as np
 from msgspec.msgpack import Ext
 from numpy.typing import NDArray
 
-from tallyhouse.dumps import check_whole, dump
+from tallyhouse.blobs import EXT_BLOB, Blob, Stub
+from tallyhouse.dumps import dump, excluded_fields, has_dump
 
 FLOAT, INT, BLOB = 1, 2, 3
 MAX_DEPTH = 64
 MAX_INT_BYTES = 512
+LARGE_BYTES = 64 << 10  # a part that is larger is copied once at most
 SHOWN_CHARS = 120  # of a value in a message
 
 EXT_ARRAY, EXT_BIG_INT, EXT_SCORED, EXT_WEIGHTED = 1, 2, 3, 4
-_DTYPES = {
+DTYPES = {
     np.dtype(code).name: np.dtype("<" + code)
     for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")
 }
-_LEAVES = frozenset({type(None), bool, float, str, bytes})
-_DECODED_LEAVES = _LEAVES | {int}
-_BINARY = bytes | bytearray | memoryview | np.ndarray | np.generic
+_LEAVES = frozenset({type(None), bool, float, str})
+_DECODED_LEAVES = _LEAVES | {int, bytes}
+_CONTAINERS = frozenset({dict, list, tuple})
 _NAN = re.compile(rb"\xcb[\x7f\xff][\xf0-\xff]")
+_EXTENSION_CODES = {b"\xc7": 2, b"\xc8": 3, b"\xc9": 5}  # where the type is, by the first byte
+# By the first byte of a long text or bytes: the size from which no shorter header could have been used.
+_LEAST_OF_FLAT = {b"\xda": 3 + 2**8, b"\xc5": 3 + 2**8, b"\xdb": 5 + 2**16, b"\xc6": 5 + 2**16}
 _NO_WORD = bytes(8)
 _pack_float = struct.Struct("<d").pack
 _pack_int = struct.Struct("<q").pack
 _pack = msgspec.msgpack.Encoder().encode
-_unpack = msgspec.msgpack.Decoder().decode
-_unpack_array = msgspec.msgpack.Decoder(tuple[str, list[int], memoryview]).decode
-_unpack_pair = msgspec.msgpack.Decoder(tuple[Any, Any]).decode
+_unpack = msgspec.msgpack.Decoder(ext_hook=Ext).decode  # whose payloads are then not copied
+unpack_array = msgspec.msgpack.Decoder(tuple[str, list[int], memoryview]).decode
+_unpack_pair = msgspec.msgpack.Decoder(tuple[Any, Any], ext_hook=Ext).decode
 _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = SHOWN_CHARS - 20
 _brief.maxlevel, _brief.maxdict = 3, 8
@@ -61,18 +68,66 @@ class Scored(msgspec.Struct, frozen=True):
 
 
 class Weighted(msgspec.Struct, frozen=True):
-    """A vector and its weight in a `VectorMean`."""
+    """A value and its weight in a `Vote`, `Stats`, `VectorMean` or `TensorMean`."""
 
     array: Any
     weight: float
 
+    @property
+    def value(self) -> Any:
+        return self.array
+
+
+_ENCODED = (
+    str | int | float | bytes | bytearray | memoryview | np.ndarray | np.generic | Scored | Weighted | Blob
+)
+
+Pieces = list[bytes | memoryview]  # of an encoded value. Each view is of a large array or large bytes.
+
+
+class Large:
+    """A lowered part that is encoded already, in pieces. As a dataclass, msgspec would encode it."""
+
+    def __init__(self, pieces: Pieces, source: Any) -> None:
+        self.pieces = pieces
+        self.source = source  # bytes, an array, or a Scored or a Weighted of lowered halves
+
 
 def encode(value: object) -> bytes:
     """The value as bytes, or TypeError."""
+    return b"".join(pieces_of(lower(value)))
+
+
+def lower(value: object) -> Any:
+    """The first half of `encode`, which runs the methods of the user's classes."""
+    return _lower(value, MAX_DEPTH)
+
+
+def pieces_of(lowered: Any) -> Pieces:
+    """The second half. To copy a large part would hold the GIL, and with it a worker's heartbeats."""
     try:
-        return _pack(_lower(value, MAX_DEPTH))
+        try:
+            return [_pack(lowered)]
+        except TypeError:
+            return _around_large_parts(lowered)
     except UnicodeEncodeError as error:
         raise TypeError(text_fault(error)) from None
+
+
+def _around_large_parts(lowered: Any) -> Pieces:
+    found: list[Large] = []
+    gap = hashlib.sha256(
+        msgspec.msgpack.encode(lowered, enc_hook=found.append)
+    ).digest()  # so in no other part
+    first, *others = msgspec.msgpack.encode(lowered, enc_hook=lambda _: msgspec.Raw(gap)).split(gap)
+    pieces: Pieces = [first]
+    for large, after in zip(found, others, strict=True):
+        pieces += *large.pieces, after
+    return pieces
+
+
+def size_of(pieces: Pieces) -> int:
+    return sum(map(len, pieces))
 
 
 def text_fault(error: UnicodeEncodeError) -> str:
@@ -85,11 +140,13 @@ def text_fault(error: UnicodeEncodeError) -> str:
 
 
 def canonical(data: bytes) -> bytes:
-    """An encoded value with the keys of every dict sorted by code point. It never raises.
+    """An encoded value with every dict's keys sorted by code point, and no names of blobs. It never raises.
 
     Stored keys and seals hold hashes of this form, so it must not change. Bytes that are no value stay as
     they are.
     """
+    if len(data) >= _LEAST_OF_FLAT.get(data[:1], math.inf):
+        return data
     try:
         return _sort_keys(data, MAX_DEPTH)
     except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError):
@@ -100,6 +157,8 @@ def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
     """Replicas do this for each input, so only an extension is visited in Python."""
 
     def sort_extension(code: int, payload: memoryview) -> Ext:
+        if code == EXT_BLOB:
+            return Ext(code, Stub.parse(payload).content.payload())
         holds_values = code in (EXT_SCORED, EXT_WEIGHTED) and depth > 0
         return Ext(code, _sort_keys(payload, depth - 1) if holds_values else bytes(payload))
 
@@ -133,7 +192,7 @@ def shown(value: object) -> str:
     return text if len(text) <= SHOWN_CHARS else text[: SHOWN_CHARS - 3] + "..."
 
 
-def decode(data: bytes) -> Any:
+def decode(data: bytes | memoryview) -> Any:
     """The value that `data` holds, or ValueError. Whatever decodes can be encoded and shown as JSON."""
     try:
         return _lift(_unpack(data), MAX_DEPTH)
@@ -141,7 +200,18 @@ def decode(data: bytes) -> Any:
         raise ValueError(f"malformed value: {error}") from None
 
 
-def split(value: object) -> tuple[int, bytes, bytes | None]:
+def stored_value(data: bytes) -> Stub | None:
+    """The stub, if that is all there is of an encoded value: the rest is in the store."""
+    at = _EXTENSION_CODES.get(data[:1])
+    if at is None or data[at : at + 1] != bytes([EXT_BLOB]):
+        return None
+    with contextlib.suppress(ValueError):
+        if (stub := decode(data).stub).summary is not None:
+            return stub  # type: ignore[no-any-return]
+    return None
+
+
+def split(value: object, encode: Callable[[object], bytes] = encode) -> tuple[int, bytes, bytes | None]:
     """A result as (kind, little-endian word, blob). Numbers need no blob, so they can travel in columns."""
     if isinstance(value, float):
         return FLOAT, _pack_float(value), None
@@ -158,8 +228,14 @@ def _lower(value: Any, depth: int) -> Any:
         return value
     if type(value) is int:
         return value if -(2**63) <= value < 2**64 else _lower_big_int(value)
+    if type(value) is bytes:
+        return value if len(value) <= LARGE_BYTES else _large_bytes(value)
+    if type(value) is Blob:
+        return Ext(EXT_BLOB, value.stub.payload())
     if depth == 0:
         raise TypeError(f"cannot encode a value that is circular or nested more than {MAX_DEPTH} deep")
+    if type(value) not in _CONTAINERS and has_dump(type(value)):
+        return _lower(_plain(dump(value), depth, is_whole=True), depth)
     depth -= 1
     if isinstance(value, dict):
         for key in value:
@@ -171,84 +247,86 @@ def _lower(value: Any, depth: int) -> Any:
     if isinstance(value, np.ndarray):
         return _lower_array(value)
     if isinstance(value, Scored):
-        return Ext(EXT_SCORED, _pack([_lower(value.score, depth), _lower(value.item, depth)]))
+        return lowered_pair(Scored(_lower(value.score, depth), _lower(value.item, depth)))
     if isinstance(value, Weighted):
-        return Ext(EXT_WEIGHTED, _pack([_lower(value.array, depth), _lower(value.weight, depth)]))
+        return lowered_pair(Weighted(_lower(value.array, depth), _lower(value.weight, depth)))
     if dataclasses.is_dataclass(type(value)):
-        return {field.name: _lower(getattr(value, field.name), depth) for field in dataclasses.fields(value)}
-    if hasattr(type(value), "model_dump"):
-        return _lower_model(value, depth + 1)
-    return _lower(_builtin(value), depth)
+        kind: type = type(value)
+        names = (field.name for field in dataclasses.fields(value) if field.name not in excluded_fields(kind))
+        return {name: _lower(getattr(value, name), depth) for name in names}
+    return _lower_array(from_torch(value)) if is_torch(value) else _lower(_builtin(value), depth)
 
 
-def _lower_model(model: Any, depth: int) -> Any:
-    """One of pydantic's. Its JSON form has text for dates and the like, but spoils bytes and infinities."""
-    fields = dump(model)
-    check_whole(model, fields)
+def _large_bytes(data: bytes) -> Large:
+    return Large([_long_head(0xC6, len(data)), memoryview(data)], data)
+
+
+def lowered_pair(pair: Scored | Weighted) -> Ext | Large:
+    """Of halves that are lowered."""
+    pieces = pieces_of(msgspec.structs.astuple(pair))
+    return _extension(EXT_SCORED if type(pair) is Scored else EXT_WEIGHTED, pieces, pair)
+
+
+def _extension(code: int, pieces: Pieces, source: object) -> Ext | Large:
+    if (size := size_of(pieces)) <= LARGE_BYTES:
+        return Ext(code, b"".join(pieces))
+    return Large([_long_head(0xC9, size) + bytes([code]), *pieces], source)
+
+
+def _long_head(tag: int, size: int) -> bytes:
+    if size >> 32:
+        raise MemoryError(f"MessagePack cannot hold a part of {size:,} bytes")
+    return bytes([tag]) + size.to_bytes(4)
+
+
+def is_torch(value: object) -> bool:
+    return isinstance(value, getattr(sys.modules.get("torch"), "Tensor", ()))
+
+
+def from_torch(tensor: Any) -> NDArray[Any]:
+    """NumPy has no bfloat16, so that travels as float32."""
+    array: NDArray[Any] = (tensor.float() if str(tensor.dtype) == "torch.bfloat16" else tensor).numpy(
+        force=True
+    )
+    return array
+
+
+def _plain(part: Any, depth: int, is_whole: bool = False) -> Any:
+    """A model's dump, with lists for its other collections, and pydantic's text for dates and the like."""
+    if type(part) in _DECODED_LEAVES or depth == 0:
+        return part
+    if type(part) not in _CONTAINERS and has_dump(type(part)) and not is_whole:
+        return part  # which `_lower` asks in its turn
+    if isinstance(part, dict):
+        plain = {_key_text(key): _plain(item, depth - 1) for key, item in part.items()}
+        if len(plain) < len(part):
+            raise TypeError(f"cannot encode a dict with the keys {shown(list(part))}: two have the same text")
+        return plain
+    if isinstance(part, list | tuple | deque | Set | Iterator):
+        items = [_plain(item, depth - 1) for item in part]
+        return _in_order(items) if isinstance(part, Set) else items
+    if isinstance(part, enum.Enum):
+        return _plain(part.value, depth - 1)
+    is_record = dataclasses.is_dataclass(part) or has_dump(type(part))
+    return part if is_record or isinstance(part, _ENCODED) else _json_form(part)
+
+
+def _key_text(key: Any) -> Any:
+    return key if isinstance(key, str) else next(iter(_json_form(key, is_key=True)))
+
+
+def _json_form(part: Any, is_key: bool = False) -> Any:
+    if hasattr(part, "get_secret_value"):
+        raise TypeError(
+            f"cannot encode a {type(part).__name__}, which would arrive as asterisks: leave it out with "
+            "Field(exclude=True), or give it a serializer that calls get_secret_value()"
+        )
     try:
-        return _lower(fields, depth)
-    except TypeError as error:
-        try:
-            as_json = dump(model, mode="json", exclude=_binary_places(fields))
-            return _lower(_sendable(fields, as_json), depth)
-        except ValueError:
-            raise error from None
+        from pydantic_core import to_jsonable_python
 
-
-def _sendable(part: Any, as_json: Any) -> Any:
-    """A part of a model, in its JSON form only where it has no other. Sets are sorted."""
-    with contextlib.suppress(TypeError):
-        return decode(encode(_with_sorted_sets(part)))
-    as_json = _with_binary(part, as_json)
-    if isinstance(part, dict) and isinstance(as_json, dict) and len(part) == len(as_json):
-        items = map(part.get, as_json) if part.keys() == as_json.keys() else part.values()
-        return dict(zip(as_json, map(_sendable, items, as_json.values()), strict=True))
-    if isinstance(part, Sequence) and isinstance(as_json, list) and len(part) == len(as_json):
-        return list(map(_sendable, part, as_json))
-    if isinstance(part, Set) and isinstance(as_json, list):
-        if any(map(_has_set, part)):
-            raise TypeError("cannot encode a set that holds both sets and dates or the like: use lists")
-        return _in_order(as_json)
-    if _binary_places(part):
-        raise TypeError("cannot encode bytes or arrays in a model whose JSON form has another shape")
-    return as_json
-
-
-def _binary_places(part: Any) -> dict[Any, Any]:
-    """Where its bytes and NumPy values are, as pydantic's `exclude` takes it. They may have no JSON form."""
-    items = part.items() if isinstance(part, dict) else enumerate(part if type(part) in (list, tuple) else ())
-    is_binary = {
-        key: True if isinstance(item, _BINARY) and _keeps_key(part, key) else _binary_places(item)
-        for key, item in items
-    }
-    return {key: places for key, places in is_binary.items() if places}
-
-
-def _keeps_key(part: Any, key: Any) -> bool:
-    return isinstance(key, str) or not isinstance(part, dict)
-
-
-def _with_binary(part: Any, as_json: Any) -> Any:
-    """A JSON form, with those of the part's own items put back that `_binary_places` kept out."""
-    places = _binary_places(part)
-    if not (places and isinstance(as_json, dict | list) and len(as_json) < len(part)):
-        return as_json
-    is_dict = isinstance(as_json, dict)
-    items = list(as_json.items() if isinstance(as_json, dict) else as_json)
-    for index, key in enumerate(part if isinstance(part, dict) else range(len(part))):
-        if places.get(key) is True:
-            items.insert(index, (key, part[key]) if is_dict else part[key])
-    return dict(items) if is_dict else items
-
-
-def _has_set(part: Any) -> bool:
-    return isinstance(part, Set) or (isinstance(part, tuple) and any(map(_has_set, part)))
-
-
-def _with_sorted_sets(part: Any) -> Any:
-    if isinstance(part, Set):
-        return _in_order(list(map(_with_sorted_sets, part)))
-    return list(map(_with_sorted_sets, part)) if isinstance(part, tuple) else part
+        return to_jsonable_python({part: None} if is_key else part)
+    except (ImportError, ValueError):  # any class may have a `model_dump`
+        raise TypeError(f"cannot encode a model's {type(part).__name__}: give it a serializer") from None
 
 
 def _in_order(members: list[Any]) -> list[Any]:
@@ -282,13 +360,17 @@ def _lower_big_int(value: int) -> Ext:
     return Ext(EXT_BIG_INT, value.to_bytes(size, "big", signed=True))
 
 
-def _lower_array(array: NDArray[Any]) -> Ext:
+def _lower_array(array: NDArray[Any]) -> Ext | Large:
     name = _DTYPE_NAMES.get((array.dtype.kind, array.itemsize))
     if name is None:
         raise TypeError(f"cannot encode an array of {array.dtype}: only bools, integers and floats")
     if type(array) is not np.ndarray and np.ma.is_masked(array):
         raise TypeError("cannot encode a masked array: fill it first")
-    return Ext(EXT_ARRAY, _pack([name, array.shape, array.astype(_DTYPES[name], copy=False).tobytes()]))
+    if array.nbytes <= LARGE_BYTES:
+        return Ext(EXT_ARRAY, _pack([name, array.shape, array.astype(DTYPES[name], copy=False).tobytes()]))
+    head = b"\x93" + _pack(name) + _pack(array.shape) + _long_head(0xC6, array.nbytes)
+    array = np.ascontiguousarray(array, DTYPES[name])
+    return _extension(EXT_ARRAY, [head, array.data.cast("B")], array)
 
 
 def _lift(value: Any, depth: int) -> Any:
@@ -298,6 +380,8 @@ def _lift(value: Any, depth: int) -> Any:
         return value
     if kind is Ext and value.code == EXT_BIG_INT and len(value.data) <= MAX_INT_BYTES:
         return int.from_bytes(value.data, "big", signed=True)
+    if kind is Ext and value.code == EXT_BLOB:
+        return Blob(Stub.parse(value.data))
     if depth == 0:
         raise ValueError(f"nested more than {MAX_DEPTH} deep")
     depth -= 1
@@ -313,7 +397,7 @@ def _lift(value: Any, depth: int) -> Any:
 
 def _lift_extension(extension: Ext, depth: int) -> Any:
     if extension.code == EXT_ARRAY:
-        name, shape, data = _unpack_array(extension.data)
+        name, shape, data = unpack_array(extension.data)
         return _shaped(np.frombuffer(data, _dtype(name)).copy(), shape)
     if extension.code not in (EXT_SCORED, EXT_WEIGHTED):
         raise ValueError(f"unknown or oversize extension {extension.code}")
@@ -322,9 +406,9 @@ def _lift_extension(extension: Ext, depth: int) -> Any:
 
 
 def _dtype(name: str) -> np.dtype[Any]:
-    if name not in _DTYPES:
-        raise ValueError(f"an array's dtype must be one of {', '.join(_DTYPES)}")
-    return _DTYPES[name]
+    if name not in DTYPES:
+        raise ValueError(f"an array's dtype must be one of {', '.join(DTYPES)}")
+    return DTYPES[name]
 
 
 def _shaped(flat: NDArray[Any], shape: list[int]) -> NDArray[Any]:
@@ -339,11 +423,15 @@ def to_json(value: Any) -> Any:
         return {"$float": str(value)}
     if isinstance(value, bytes):
         return {"$bytes": base64.b64encode(value).decode()}
+    if isinstance(value, Blob):
+        return {"$blob": value.stub.to_json() | ({"path": str(value.held.path)} if value.held else {})}
     if isinstance(value, list | tuple):
         return [to_json(item) for item in value]
     if isinstance(value, dict):
         plain = {str(key): to_json(item) for key, item in value.items()}
         return {"$dict": plain} if _is_tagged(plain) else plain
+    if type(value) not in _DECODED_LEAVES and is_torch(value):
+        return to_json(from_torch(value))
     if isinstance(value, np.ndarray):
         data = value.ravel().tolist()
         data = data if np.isfinite(value).all() else to_json(data)
@@ -434,12 +522,13 @@ def _array_from_json(dtype: str, shape: list[int], data: list[float]) -> NDArray
         return _shaped(np.array(data, target), shape)
 
 
-_DTYPE_NAMES = {(dtype.kind, dtype.itemsize): name for name, dtype in _DTYPES.items()}
+_DTYPE_NAMES = {(dtype.kind, dtype.itemsize): name for name, dtype in DTYPES.items()}
 _TAGS: dict[type, str] = {Scored: "$scored", Weighted: "$weighted"}
 _READERS: dict[str, Callable[[Any], Any]] = {
     "$float": float,
     "$bytes": lambda text: base64.b64decode(text, validate=True),
     "$dict": _members,
+    "$blob": lambda body: Blob(Stub.from_json(**body)),
     "$array": lambda body: _array_from_json(**_members(body)),
     "$scored": lambda body: Scored(**_members(body)),
     "$weighted": lambda body: Weighted(**_members(body)),

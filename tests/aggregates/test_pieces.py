@@ -9,7 +9,7 @@ import pytest
 
 from tallyhouse.aggregates import Collect, Histogram, Stats, Sum, TopK, Values, VectorMean, Vote, coerce
 from tallyhouse.limits import FANOUT, MIB
-from tallyhouse.values import BLOB, EXT_SCORED, EXT_WEIGHTED, Scored, encode
+from tallyhouse.values import BLOB, EXT_SCORED, EXT_WEIGHTED, Scored, Weighted, decode, encode
 from tests.aggregates.writer import Writer
 
 
@@ -68,6 +68,13 @@ def digest_of_answers(aggregate, make):
     writer = Writer(0, repeats_keys=True)
     blobs = [make(writer) if count % 5 else writer.value(1) for count in range(1200)]
     faults = [aggregate.check(blob) for blob in blobs]
+    if isinstance(aggregate, Vote):  # which that release gave no weights
+        is_weighted = [
+            isinstance(each, Weighted) and isinstance(each.value, str) for each in map(decode, blobs)
+        ]
+        faults = [
+            "wrong_type" if is_new else fault for is_new, fault in zip(is_weighted, faults, strict=True)
+        ]
     accepted = [blob for blob, fault in zip(blobs, faults, strict=True) if not fault]
     assert len(accepted) > 300
     return hashlib.sha256(repr(faults).encode() + aggregate.combine(rows_of(accepted), 7)).hexdigest()[:16]

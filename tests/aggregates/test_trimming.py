@@ -44,7 +44,7 @@ def test_a_trimmed_mean_does_not_depend_on_who_sent_what(rows, random):
 
 def test_a_vector_outside_its_bounds_is_refused():
     bounded = VectorMean(2, lo=-1, hi=0.1)
-    for wild in [0, 1e9], Weighted([-2, 0], 1), np.array([0, 0.1], "f4"):
+    for wild in [0, 1e9], Weighted([-2, 0], 1), np.nextafter(np.array([0, 0.1], "f4"), 1):
         assert bounded.check(encode(wild)) == "out_of_range"
     assert bounded.check(encode([-1, 0.1])) is None
     assert "at least -1 and at most 0.1" in bounded.describe_refused(encode([0, 1]))

@@ -22,6 +22,7 @@ class Cluster:
         self.loads = dict(enumerate(loads or [BUSY] * len(leaders), 1))
         self.speeds, self.down, self.unable = dict.fromkeys(names, 1), set(), set()
         self.balancer, self.now, self.moves = Balancer(), 0, []
+        self.syncs_s, self.led_badly = dict.fromkeys(names, 0.001), set()
         self._results, self._random = Counter(), random.Random(0)
 
     def run(self, seconds):
@@ -48,7 +49,9 @@ class Cluster:
         def status(shard, node):
             role = "leader" if self.leaders[shard] == node else "follower"
             member = MemberStatus(role, self.leaders[shard], 1, True, [], 0, 0, "", "", 0.0)
-            return ReplicaStatus(group=shard, member=member, counters={"results_fresh": self._results[shard]})
+            member = replace(member, sync_s=self.syncs_s[node])
+            counters, led_badly = {"results_fresh": self._results[shard]}, (shard, node) in self.led_badly
+            return ReplicaStatus(group=shard, member=member, counters=counters, led_badly=led_badly)
 
         held = ((shard, node) for shard in self.leaders for node in self.view.groups[shard])
         return {(shard, node): status(shard, node) for shard, node in held if node not in self.down}
@@ -58,6 +61,27 @@ class Cluster:
 def test_an_even_cluster_moves_nothing(leaders):
     cluster = Cluster(leaders).run(1000)
     assert not cluster.moves and not cluster.view.slowness
+
+
+@pytest.mark.parametrize(("slow", "led"), [("c", "aabb"), ("abc", "aabc")])
+def test_the_lead_is_not_passed_to_a_slower_disk(slow, led):
+    cluster = Cluster("aaab")
+    cluster.syncs_s |= dict.fromkeys(slow, 0.2)
+    assert cluster.run(100).led == led
+
+
+def test_a_node_that_was_too_starved_to_lead_one_shard_is_passed_no_other():
+    cluster = Cluster("bbbccc")
+    cluster.led_badly = {(1, "a")}
+    assert not cluster.run(60).moves
+    cluster.led_badly = set()
+    assert cluster.run(10).led == "aabbcc"
+
+
+def test_the_last_syncs_of_idle_shards_do_not_keep_them_uneven():
+    cluster = Cluster("aab", loads=[0, 0, 0])
+    cluster.syncs_s["c"] = 0.2
+    assert cluster.run(100).led == "abc"
 
 
 def test_a_slow_node_gives_up_its_leaders_and_takes_them_back_once_it_is_quick():

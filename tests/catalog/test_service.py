@@ -101,10 +101,15 @@ def test_a_recreated_job_is_new_and_survives_a_late_delete(group):
     assert group.do(OpenJob(name="j")) == new
 
 
-def test_state_stays_flat_as_jobs_come_and_go(group):
+def test_state_stays_flat_as_jobs_come_and_go(group, monkeypatch):
+    def come_and_go(numbers):
+        jobs = group.do_all(OpenJob(name=f"j{k}", spec=spec()) for k in numbers)
+        group.do_all(Mark(name=job.name, job=job.id, event="gone") for job in jobs)
+
+    monkeypatch.setattr("tallyhouse.catalog.state.GONE_NAMES", 300)
+    come_and_go(range(1000, 1600))  # which fills the list of deleted names
     empty = len(group.leader.snapshot()())
-    jobs = group.do_all(OpenJob(name=f"j{k}", spec=spec()) for k in range(2000))
-    group.do_all(Mark(name=job.name, job=job.id, event="gone") for job in jobs)
+    come_and_go(range(2000, 4000))
     assert len(group.leader.snapshot()()) < empty + 8
 
 

@@ -12,6 +12,7 @@ import tallyhouse as th
 from tallyhouse.cli import main
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
+from tests.web.api import until
 
 pytestmark = pytest.mark.slow
 
@@ -74,10 +75,12 @@ def fleet(cluster, count):
 def test_status_and_tokens(cluster, tmp_path):
     with fleet(cluster, 5), th.connect() as client:
         client.job("j", **JOB)
-        status = wait_for_status(cluster, lambda s: serving("abc")(s) and s["live"]["count"] == 5)
+        status = wait_for_status(
+            cluster, lambda s: serving("abc")(s) and all(s["leaders"]) and s["live"]["count"] == 5
+        )
         assert sum(node["jobs_led"] for node in status["nodes"]) == 1
         assert status["live"]["age"] < 1
-        assert "Live workers: 5" in run("status")
+        until(lambda: "Live workers: 5" in run("status"))
     run("token", "issue", "reader", "--id", "ci", "--note", "[bold]nightly", "--out", tmp_path / "ci.toml")
     run("status", "--profile", tmp_path / "ci.toml")
     assert "role" in run("token", "list", "--profile", tmp_path / "ci.toml", status=1)
@@ -108,6 +111,19 @@ def test_a_dead_node_is_replaced_and_a_gateway_only_node_comes_and_goes(cluster)
         wait_for_status(cluster, serving("bcd"))
 
 
+def test_a_running_cluster_is_given_zones_and_status_names_one_with_a_majority(cluster):
+    assert "Zone" not in run("status")
+    assert "no node 'q'" in run("node", "zone", "q=x", status=1)
+    assert "1 to 63 letters" in run("node", "zone", "a=x y", status=1)
+    assert "a majority in one zone" in run("node", "zone", "a=x", "b=x", "c=y")
+    wait_for_status(cluster, lambda status: status["zone_majorities"] == {"x": [0, 1, 2]})
+    until(lambda: "Zone x holds a majority" in run("status"))
+    with contextlib.ExitStack() as stack:
+        add(cluster, stack, "d", "--zone", "z")
+        wait_for_status(cluster, lambda status: serving("abcd")(status) and not status["zone_majorities"])
+        assert "set the zone of node" in run("audit", "--json")
+
+
 def test_a_forced_recovery_goes_on_from_the_last_node(cluster):
     with th.connect() as client:
         job = client.job("j", **JOB | {"deadline": 0.1})
@@ -124,6 +140,7 @@ def test_a_forced_recovery_goes_on_from_the_last_node(cluster):
         job.seal(job.info().sealed + 2, timeout=10)
 
 
+@pytest.mark.timed(alone=True)
 @pytest.mark.timeout(240)
 def test_three_nodes_grow_to_six_and_shrink_to_the_new_three(tmp_path):
     with (

@@ -8,6 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from tallyhouse.cli import COMMANDS, main
+from tallyhouse.config.node import load_node
 from tallyhouse.config.profile import load_profile, up_link
 from tallyhouse.model.view import endpoint
 
@@ -25,6 +26,10 @@ def test_init_writes_a_cluster_once(tmp_path):
     [
         (["init", *NODES, "--node", "a=x:1"], "given twice"),
         (["init", "--node", "a"], "NAME=HOST:PORT"),
+        (["init", *NODES, "--zone", "east"], "NODE=ZONE"),
+        (["init", *NODES, "--zone", "d=east"], "zones has 'd'"),
+        (["init", *NODES, "--zone", "a="], "1 to 63 letters"),
+        (["init", *NODES, "--zone", "a=east", "--zone", "a=west"], "given twice"),
         (["serve"], "no node.toml"),
     ],
 )
@@ -33,6 +38,18 @@ def test_an_error_is_one_line(tmp_path, words, reason):
     assert result.exit_code == 1
     (line,) = result.stderr.splitlines()
     assert reason in line
+
+
+@pytest.mark.parametrize(
+    ("zones", "note"),
+    [("xyz", ""), ("xyx", "a majority in one zone"), ("xy", "no zone is set for c"), ("", "")],
+)
+def test_init_records_zones_and_says_what_they_lack(tmp_path, zones, note):
+    given = dict(zip("abc", zones, strict=False))
+    options = [f"--zone={node}={zone}" for node, zone in given.items()]
+    result = CliRunner().invoke(main, ["init", str(tmp_path), *NODES, *options])
+    assert result.exit_code == 0 and note in result.stderr and bool(result.stderr) == bool(note)
+    assert load_node(tmp_path / "c").view().zones == given
 
 
 def test_help_lists_every_command():

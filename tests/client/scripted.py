@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from tallyhouse.client.judges import Named
 from tallyhouse.client.mapping import Mapper, Options
 from tallyhouse.client.window import Window
-from tallyhouse.wire.calls import Seals, Versions
+from tallyhouse.wire.calls import Chosen, Seals
 
 
 @contextlib.asynccontextmanager
@@ -15,7 +15,7 @@ async def scripted_map(submit, read):
     """`read(after)` gives the next seals."""
 
     async def ask(call, reply):
-        return Versions(["v"], "v", (), 0)
+        return Chosen("v", (), 0)
 
     async def poll(call, reply):
         return Seals(await read(call.after), False)

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tallyhouse as th
 from tests.client.test_questions import ITEMS, gives, grades, panel, raises, release  # noqa: F401
 from tests.web.api import JOB, Api
 
@@ -33,14 +34,6 @@ def test_it_waits_for_the_last_grades_workers_who_have_just_dropped_out(crew, re
     assert not broken.inputs and grades(job.map(ITEMS, retry=False)) == {("r1", 1): 60}
 
 
-def test_map_moves_to_a_sound_version_that_comes_later(crew, release):
-    job, _ = panel(crew, deadline=20), release("r2", raises)
-    seals = job.map(ITEMS, window=2)
-    assert next(seals).status == "short"
-    release("r1", gives(1))
-    assert grades(list(seals)[-30:]) == {("r1", 1): 30}
-
-
 @pytest.mark.parametrize("call", ["enqueue", "batch"])
 def test_in_a_job_with_no_grade_it_waits_for_any_version_that_has_just_dropped_out(
     shared, crew, release, call
@@ -51,14 +44,12 @@ def test_in_a_job_with_no_grade_it_waits_for_any_version_that_has_just_dropped_o
     rounds = [{"key": key, "input": value} for key, value in ITEMS.items()]
     calls = {
         "enqueue": lambda: job.enqueue(ITEMS),
-        "batch": lambda: api("POST", JOB + "/batch", {"rounds": rounds}, job=job.name),
+        "batch": lambda: api("POST", JOB + "/batch", {"rounds": rounds}, 409, job=job.name),
     }
     sound.leave()
     with ThreadPoolExecutor(1) as pool:
         done = pool.submit(calls[call])
         time.sleep(0.5)
         release("r1", gives(1))
-        done.result(30)
-    job.resume()
-    assert {job.seal(number, timeout=30).version for number in (9, 10)} == {"r1"}
-    assert grades(job.seal(number, timeout=30) for number in range(9, 61)) == {("r1", 1): 52}
+        assert isinstance(done.exception(30), th.Conflict if call == "enqueue" else type(None))
+    assert not job.info().submitted

@@ -25,16 +25,25 @@ def refusals(crew):
 
 def two_stragglers(crew, second):
     """Two of round 1's answers arrive while round 2 is open."""
+    stragglers_have_begun, second_has_begun = (asyncio.Event(), asyncio.Event()), asyncio.Event()
 
     async def answer(task, number):
-        try:
-            await asyncio.sleep(0.6 if task.round == 2 else 0.25 if number < 2 else 0)
-        except asyncio.CancelledError:  # told that it would be refused, it answers anyway
-            await asyncio.sleep(0.25)
+        if task.round == 2:
+            second_has_begun.set()
+            await asyncio.sleep(0.6)
+        elif number < 2:
+            stragglers_have_begun[number].set()
+            try:
+                await second_has_begun.wait()
+            except asyncio.CancelledError:  # told that it would be refused, it answers anyway
+                await second_has_begun.wait()
+        else:  # or the round could close before a straggler had its task
+            for has_begun in stragglers_have_begun:
+                await has_begun.wait()
         return {"A": 9, "B": 1}[task.input]
 
     crew.hire(answer)
-    job = crew.job(th.Stats())
+    job = crew.job(th.Stats(), deadline=10)
     first = job.submit("A").result(timeout=10)
     assert (first.fresh, first.value.mean) == (8, 9)
     return job.submit(second).result(timeout=10)
@@ -91,7 +100,7 @@ def test_inputs_and_results_at_the_size_limit_and_one_byte_over(crew):
     with pytest.raises(th.TooLarge, match="1,048,577 bytes; the limit is 1,048,576"):
         job.submit(bytes(most + 1))
     told = job.submit("over").result(timeout=10).explain()
-    assert told.round == 2 and told.failures == {"handler_error": 1}
+    assert told.round == 2 and told.failures == {"too_large": 1}
     assert "1,048,577 bytes; the limit is 1,048,576" in str(told)
 
 

@@ -144,7 +144,8 @@ def test_a_panel_has_one_version_and_names_it_unless_the_job_mixes_them(crew):
     crew.hire(lambda task, number: 1, 3, version="old")
     crew.hire(lambda task, number: 100, 3, version="new")
     began = time.time()
-    for seal in crew.job(th.Stats(), fanout=3, deadline=20).map({str(n): n for n in range(20)}):
+    job, items = crew.job(th.Stats(), fanout=3, deadline=20), {str(n): n for n in range(10)}
+    for seal in [*job.map(items, version="old"), *job.map(items, version="new")]:
         assert seal.value.mean == {"old": 1, "new": 100}[seal.version]
         assert began - 1 < seal.sealed_at < time.time() + 1 and seal.waiting == seal.unknown == 0
     mixed = crew.job(th.Stats(), fanout=6, quorum=1, deadline=20, version="*").submit(0).result()

@@ -111,7 +111,7 @@ def test_a_short_round_has_no_value_and_is_explained(run, crew, tmp_path):
 
 def test_explain_finds_the_latest_short_round(run, crew):
     crew.hire(lambda task, number: task.input, 1)
-    job = crew.job(th.Sum(), fanout=1, deadline=1)
+    job = crew.job(th.Sum(), fanout=1, deadline=20)
     job.submit(1).result()
     assert "Round 1 " in run("explain", job.name)
     list(job.map(((str(n), "bad" if n in (0, 2) else n) for n in range(300)), window=16))

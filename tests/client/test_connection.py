@@ -176,6 +176,19 @@ async def test_a_timeout_gives_the_last_cause_and_a_pinned_client_asks_nobody_el
 
 
 @in_loop
+async def test_a_timeout_keeps_a_stated_cause_if_its_node_was_still_heard():
+    """The deadline falls in the second attempt, on a made-up link and clock."""
+    attempts = mock.AsyncMock(side_effect=[th.Unavailable("its disk is full"), TimeoutError()])
+    deadline = connection.Deadline(60, "no answer", lambda: 30 * attempts.call_count)
+    async with fronts("a") as (profile, _):
+        pinned = connection.Connection(profile, "a", None)
+        pinned._peers["a"] = connection._Peer("a", mock.Mock(call=attempts, heard=0.0), 0.0)
+        with pytest.raises(TimeoutError, match="within 60 s: node a: its disk is full"):
+            await pinned.call(DescribeCluster(), ClusterInfo, deadline)
+        await pinned.close()
+
+
+@in_loop
 async def test_a_wrong_token_fails_at_once_but_one_foreign_node_does_not():
     async with fronts(token="wrong") as (profile, _):
         with pytest.raises(th.Unauthorized):

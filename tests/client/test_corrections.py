@@ -56,9 +56,8 @@ def test_a_draft_that_waited_for_workers_does_not_undo_a_correction_that_has_its
     assert job.seal(key="k").value == CORRECTED and set(new.inputs) == {DRAFT}
 
 
-def test_a_bad_draft_that_is_tried_on_another_version_does_not_undo_its_correction(crew, release):
-    for version in "r1", "r2":
-        release(version, lambda task: raises(task) if task.input == DRAFT else task.input)
+def test_a_bad_draft_does_not_undo_its_correction(crew, release):
+    release("r1", lambda task: raises(task) if task.input == DRAFT else task.input)
     job = crew.job(th.Sum(), fanout=1, attempts=1, deadline=20)
     assert [seal.status for seal in job.map(BOTH, replace=True)] == ["short", "complete"]
     assert job.seal(key="k").unchecked_value == CORRECTED

@@ -3,6 +3,8 @@
 import pytest
 
 import tallyhouse as th
+from tallyhouse.wire.api import Forward
+from tallyhouse.wire.calls import ChooseVersion, Chosen
 from tests.client.test_questions import Release
 from tests.operations.helpers import restored, run
 from tests.web.api import JOB, Api
@@ -24,6 +26,18 @@ def versions(crew):
     yield
     for release in releases:
         release.dismiss()
+
+
+def wait_for_both_versions(client, job):
+    """A shard counts a new job's workers a moment later. Then it refuses to choose between them."""
+
+    def has_counted_both():
+        try:
+            client.call(Forward(shard=job.info().shard, call=ChooseVersion(job=job.id)), Chosen)
+        except th.Conflict as error:
+            return "'v1' and 'v2' are served" in str(error)
+
+    eventually(has_counted_both)
 
 
 def test_replace_goes_back_to_an_earlier_input_for_nothing(job):
@@ -60,6 +74,7 @@ def test_going_back_outlasts_a_cancel_and_a_backup(shared, job, tmp_path):
 def test_a_key_whose_seal_has_expired_is_asked_again(job):
     job.update(keep=1)
     assert job.submit(1, key="k").round == 1
+    eventually(lambda: job.info().opened, 20)
     job.update(keep=None)
 
     def has_expired():
@@ -68,7 +83,6 @@ def test_a_key_whose_seal_has_expired_is_asked_again(job):
         except th.Expired:
             return True
 
-    eventually(lambda: job.info().opened, 20)
     eventually(has_expired, 20)
     assert [(seal.round, seal.value) for seal in job.map({"k": 1})] == [(2, 1)]
 
@@ -80,23 +94,34 @@ def test_a_batch_of_one_keys_revisions_is_taken_in_order(shared, job):
     assert job.seal(key="k").value == 254
 
 
-def test_a_queued_input_is_bound_to_the_version_that_a_later_caller_names(crew, versions):
-    job = crew.job(th.Sum(), fanout=1, deadline=10, paused=True)
+def test_a_queued_input_is_bound_to_the_version_that_a_later_caller_names(client, crew, versions):
+    job = crew.job(th.Sum(), fanout=1, deadline=10, paused=True, version="*")
     for key in "abc":
         job.submit(0, key=key)
+    job.update(version=None)
+    wait_for_both_versions(client, job)
     named = [job.submit(0, key=key, version=f"v{n}") for n, key in enumerate("abc", 1)]
     assert [each.round for each in named] == [1, 2, 4]  # nobody serves v3
     job.resume()
     assert [each.result(20).value for each in named[:2]] == [1, 2]
+    eventually(lambda: "each has graded it" in job.info().blocked or job.info().opened > 2)
+    if job.info().opened == 2:
+        with pytest.raises(th.Conflict, match="pay twice"):  # for both of the last key's rounds
+            job.update(version="v1")
+        assert job.submit(0, key="c", version="v1").round == 3
     assert job.seal(3).status == "complete"
+    eventually(lambda: job.info().opened == 4)
+    job.update(version="v1")
 
 
 def test_an_input_queued_while_versions_mixed_runs_under_the_new_setting(client, crew, versions):
     job = crew.job(th.Sum(), fanout=2, deadline=10, version="*", paused=True)
     job.submit(0, key="k")
-    client.job(job.name).update(version=None)
+    (job := client.job(job.name)).update(version=None)
+    wait_for_both_versions(client, job)
     job.resume()
-    assert job.seal(1).version in ("v1", "v2")
+    eventually(lambda: "names no version" in job.info().blocked)
+    assert job.submit(0, key="k", version="v2").round == 1 and job.seal(1).version == "v2"
 
 
 def test_a_driver_that_names_its_version_in_an_update_gets_no_other_ones_grade(client, crew, versions):

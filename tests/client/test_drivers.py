@@ -225,7 +225,7 @@ def test_waiting_for_workers_counts_only_those_that_match(client, crew):
     with pytest.raises(TimeoutError, match=r"3 workers did not appear within 0\.5 s: 2 are live"):
         client.wait_for_workers(3, handler=crew.handler, tags=["gpu"], timeout=0.5)
     assert client.live().age < 2
-    assert [node.state for node in client.status().nodes] == ["serving"] * 3
+    eventually(lambda: [node.state for node in client.status().nodes] == ["serving"] * 3)
 
 
 def test_closing_rules(crew):
@@ -258,10 +258,13 @@ def test_a_grace_ends_without_the_workers_that_never_answer(crew):
 
 
 def test_a_decided_vote_stops_the_tasks_that_cannot_change_it(crew):
-    stopped = []
+    begun, stopped = set(), []
 
     async def answer(task, number):
+        begun.add(number)
         try:
+            while len(begun) < 10:  # a task that is stopped before it begins never reaches its handler
+                await asyncio.sleep(0.01)
             return await asyncio.sleep(60 if number >= 6 else 0, "pass")
         except asyncio.CancelledError:
             stopped.append(number)

@@ -141,6 +141,21 @@ def test_a_record_too_large_for_the_fan_out_is_named_before_anything_is_sent(sha
         list(job.map({"big": "x" * 150_000}))
 
 
+@pytest.mark.parametrize("size", [1 << 20, 3 << 20], ids=["read whole", "read in pieces"])
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("a.jsonl", '{"id": 0}\n{"id": 1}\n{"id": 2, "text": "%s"}'), ("a.csv", "id,text\n1,a\n2,%s\n")],
+)
+def test_with_no_store_a_huge_record_is_named_before_anything_is_sent(
+    shared, crew, tmp_path, name, text, size
+):
+    job, file = crew.job(th.Sum()), tmp_path / name
+    file.write_text(text % ("x" * size))
+    run = tallyhouse(shared, "submit", job.name, file, "--key", "id")
+    assert run.returncode == 1 and f"{name}: line 3: " in run.stderr and not job.info().submitted
+    assert "the limit is 1,048,576 unless the cluster has a --store" in run.stderr
+
+
 def test_needs_attach_in_any_order(client, crew):
     job = crew.job(th.Sum(), needs=["a", "b"])
     assert client.job(job.name, **crew.definition(th.Sum(), needs=["b", "a"])).id == job.id

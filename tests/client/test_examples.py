@@ -31,6 +31,12 @@ def test_best_of_n_reaches_its_target():
     assert run("best_of_n.py").endswith("best: counted once\n")
 
 
+def test_the_mixture_of_agents_keeps_every_fact_and_no_rumour():
+    answers = run("mixture_of_agents.py").splitlines()
+    assert answers[0] == "tides: the moon pulls the sea; the sun adds to them; there are two a day"
+    assert [answer.count(";") for answer in answers] == [2, 2, 2]
+
+
 def test_averaging_converges_through_a_death_wave():
     before, after = run("average_vectors.py").split("killing 20 workers")
     assert float(re.findall(r"error ([\d.]+)", before)[-1]) > 0.05

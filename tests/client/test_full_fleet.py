@@ -2,9 +2,8 @@
 
 import contextlib
 import itertools
+import os
 import signal
-import subprocess
-import sys
 import threading
 import time
 from collections import Counter
@@ -14,73 +13,15 @@ from random import Random
 import pytest
 
 import tallyhouse as th
+from tests.client.judges import Judges
 
-pytestmark = pytest.mark.slow
-
-JUDGE = """
-import asyncio, random, sys, threading, time, tallyhouse as th
-profile, handler, tag, slots, shortest, longest, failing, seed = sys.argv[1:]
-worker, rng, running = th.Worker(profile, slots=int(slots), tags=[tag], grace=0.5), random.Random(seed), set()
-
-def note(*words):
-    sys.stdout.write(" ".join(map(str, (time.monotonic(), *words))) + "\\n")
-    sys.stdout.flush()
-
-@worker.handler(handler)
-async def grade(task):
-    note("call", task.job, task.input)
-    running.add(call := object())
-    try:
-        await asyncio.sleep(rng.uniform(float(shortest), float(longest)))
-    finally:
-        running.remove(call)
-    if rng.random() < float(failing):
-        raise RuntimeError("the model failed")
-    return 1
-
-def sample():
-    while True:
-        time.sleep(0.05)
-        note("busy", len(running), slots)
-
-if sys.stdin.readline():
-    threading.Thread(target=sample, daemon=True).start()
-    worker.run()
-"""
-
-
-class Judges:
-    """Each is a process that is loaded ahead of time, and joins the fleet when told to."""
-
-    def __init__(self, cleanup, folder, *arguments):
-        self._cleanup, self._folder, self._arguments = cleanup, folder, arguments
-        self._serials = itertools.count()
-
-    def load(self, tag, slots, shortest, longest, failing=0):
-        serial = next(self._serials)
-        arguments = *self._arguments, tag, slots, shortest, longest, failing, serial
-        with open(self._folder / f"{tag}-{serial}.log", "w") as log:
-            command = [sys.executable, "-c", JUDGE, *map(str, arguments)]
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=subprocess.DEVNULL)
-        self._cleanup.enter_context(process)
-        self._cleanup.callback(process.kill)
-        return process
-
-    def start(self, process):
-        process.stdin.write(b"\n")
-        process.stdin.flush()
-        return process
-
-    def notes(self, tag, kind):
-        """Each one's time and two words, in order of time."""
-        lines = (line for path in self._folder.glob(f"{tag}-*.log") for line in path.read_text().splitlines())
-        return sorted((float(at), a, b) for at, said, a, b in map(str.split, lines) if said == kind)
+pytestmark = [pytest.mark.slow, pytest.mark.timed]
 
 
 @pytest.fixture
 def judges(shared, crew, tmp_path):
-    with contextlib.ExitStack() as cleanup:
-        yield Judges(cleanup, tmp_path, shared.profile("worker"), crew.handler)
+    with contextlib.closing(Judges(tmp_path, shared.profile("worker"), crew.handler)) as judges:
+        yield judges
 
 
 @pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=["warned", "killed"])
@@ -90,18 +31,16 @@ def test_panels_are_full_and_the_scarcest_pool_is_busy_while_judges_fail_and_are
     """A tenth of real time: calls of 1 to 30 s, and a sixth of the fleet preempted every 25 s."""
     slots, done, rng = {"a": 64, "b": 48, "c": 32}, threading.Event(), Random(0)
 
-    def load(tag):
-        return judges.load(tag, slots[tag], 0.1, 3, failing=0.07)
+    def start(tag):
+        return judges.start(tag, slots[tag], 0.1, 3, failing=0.07)
 
-    pools = {tag: [judges.start(load(tag)) for _ in range(6)] for tag in slots}
+    pools = {tag: [start(tag) for _ in range(6)] for tag in slots}
 
     def preempt():
-        while spares := {tag: load(tag) for tag in pools}:
-            if done.wait(2.5):
-                return
+        while not done.wait(2.5):
             for tag, pool in pools.items():
-                pool.pop(rng.randrange(6)).send_signal(ending)
-                pool.append(judges.start(spares[tag]))
+                os.kill(pool.pop(rng.randrange(6)), ending)
+                pool.append(start(tag))
 
     client.wait_for_workers(18, handler=crew.handler, timeout=60)
     job = client.job(
@@ -147,7 +86,7 @@ def calls_by_job(judges, began, ended):
 @pytest.mark.parametrize(("longest", "deadline"), [(0.1, 10), (1, 10), (1, 2.5)])
 def test_weights_hold_between_shards(client, crew, judges, longest, deadline):
     for _ in range(8):
-        judges.start(judges.load("any", 8, longest / 5, longest))
+        judges.start("any", 8, longest / 5, longest)
     client.wait_for_workers(8, handler=crew.handler, timeout=60)
     usual = {"fanout": 3, "quorum": 1, "deadline": deadline}
     heavy, light = on_different_shards(client, crew, usual | {"weight": 3}, usual | {"weight": 1})
@@ -163,7 +102,7 @@ def test_weights_hold_between_shards(client, crew, judges, longest, deadline):
 
 def test_a_higher_priority_on_another_shard_waits_only_for_the_next_free_slots(client, crew, judges):
     for _ in range(8):
-        judges.start(judges.load("any", 8, 0.2, 1))
+        judges.start("any", 8, 0.2, 1)
     client.wait_for_workers(8, handler=crew.handler, timeout=60)
     usual = {"fanout": 3, "quorum": 1, "deadline": 10}
     low, high = on_different_shards(client, crew, usual, usual | {"priority": 5})

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from importlib.metadata import distributions
 
 import pytest
 
@@ -37,7 +38,10 @@ def programs(tmp_path_factory):
         shutil.copy(ROOT / name, source)
     subprocess.run([sys.executable, "-m", "venv", folder / "venv"], check=True)
     programs = folder / "venv" / "bin"
-    subprocess.run([programs / "pip", "install", "-q", "-c", ROOT / "requirements.txt", source], check=True)
+    # The versions that this Python runs. Those of requirements.txt may have no wheels for it.
+    versions = folder / "versions.txt"
+    versions.write_text("".join(f"{each.name}=={each.version}\n" for each in distributions()))
+    subprocess.run([programs / "pip", "install", "-q", "-c", versions, source], check=True)
     shutil.rmtree(source)
     return programs
 
@@ -121,6 +125,7 @@ class Team:
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
+@pytest.mark.xdist_group("grading-run")  # so the package is installed once
 @pytest.mark.parametrize("floor", [0.5, 1], ids=["default floor", "whole panels"])
 def test_a_file_is_finished_through_an_outage_a_killed_driver_poison_and_a_new_version(
     programs, tmp_path, floor

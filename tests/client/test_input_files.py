@@ -211,7 +211,6 @@ REFUSED = [
     ("a.jsonl", '{"id": 1, "b": {"$bytes": "!"}}', r"line 1: .*\{'\$bytes': '!'\}"),
     ("a.jsonl", '{"id": 1.5}', "line 1: a key must be .*not 1.5"),
     ("a.jsonl", "[" * 100_000, "nested more than"),
-    ("a.jsonl", '{"id": 1}\n{"id": 2, "text": "%s"}' % ("x" * 2**20), "line 2: .*the limit is 1,048,576"),
     ("a.json", '[\n{"id": 1},\n{"id": 2,}\n]', AT_THE_COMMA),
     ("a.json", '[{"id": 1}, {"id": 1}]', "item 2: key '1' is also on item 1"),
     ("a.json", '{"id": 1, "data": [{"id": 1}]}', "--records data "),

@@ -85,7 +85,6 @@ DAMAGED = {
     "twice.jsonl": LINES + '{"id": " k3"}\n',
     "no key.jsonl": LINES + '{"text": 1}\n',
     "latin.jsonl": LINES.encode() + b'{"id": "\xe9"}\n',
-    "huge.jsonl": LINES + json.dumps({"id": "z", "text": "x" * (1 << 20)}),
     "cut.jsonl.gz": gzip.compress(LINES.encode())[:-20],
     "twice.csv": table() + "k3,again\r\n",
     "joined.csv": table() + "id,text\r\nz,more\r\n",
@@ -98,7 +97,6 @@ DAMAGED = {
     "tagged.jsonl": LINES + '{"id": "z", "text": {"$bytes": 5}}\n',
     "surrogate.jsonl": LINES + '{"id": "z", "text": "\\ud800"}\n',
     "field twice.jsonl": LINES + '{"id": "z", "text": 1, "text": 2}\n',
-    "huge.csv": table() + "z," + "x" * (1 << 20) + "\r\n",
     "turned header.csv": table() + "text,id\r\nmore,z\r\n",
     "long key.csv": table() + "z" * 201 + ",a\r\n",
 }

@@ -19,7 +19,7 @@ from tests.operations.helpers import restored, run
 from tests.web.api import JOB, ROUND, ROUNDS, Api, events
 from tests.worker.hosts import eventually
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.timed]
 
 ITEM_BYTES = MIB - 5  # encoded, 1 MiB
 

@@ -88,14 +88,14 @@ def test_a_cancel_spares_the_job_those_inputs(job):
     assert keys_of(job) == ["0"]
 
 
-def test_with_no_workers_left_they_are_queued_and_handed_back_too(crew, job, caplog):
+def test_with_no_workers_left_they_stay_queued_until_some_come(crew, job):
     with contextlib.closing(job.map(rows(taken := []))) as seals:
         next(seals)
         crew.leave()
         job.pause()
-    assert "inputs that may not run, from key '1'; job.unsent()" in caplog.text
-    assert job.info().submitted == len(taken) > 2
-    assert job.unsent() == [(key, int(key)) for key in taken[1:]] and job.unsent() == []
+    assert job.info().submitted == len(taken) > 2 and job.unsent() == []
+    job.resume()
+    eventually(lambda: "waits for workers" in job.info().blocked)
 
 
 def interrupted(pairs, after):

@@ -47,6 +47,7 @@ def test_large_inputs_past_their_jobs_memory_are_backed_up_and_then_run(shared, 
     job.delete()
 
 
+@pytest.mark.timed(alone=True)
 def test_a_full_queue_refuses_a_submit_and_has_a_map_say_why_it_waits(shared, crew, caplog):
     """The quickest limit to reach is that on unlike inputs on disk, such as with a `version` each."""
     job = crew.job(th.Sum(), fanout=1, deadline=600, paused=True)
@@ -84,6 +85,8 @@ def test_a_full_queue_refuses_a_submit_and_has_a_map_say_why_it_waits(shared, cr
     job.delete()
 
 
+@pytest.mark.timeout(300)
+@pytest.mark.timed(alone=True)
 def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(shared, crew):
     crew.hire(lambda task, number: 1, 1)
     flooded, other = crew.job(th.Sum(), paused=True), crew.job(th.Sum(), fanout=1, deadline=20)
@@ -97,7 +100,8 @@ def test_a_flood_of_submits_is_taken_or_told_overloaded_and_another_job_goes_on(
                 assert len(outcomes) < 20 * limits.QUEUED_INPUTS
                 before = submitted
                 wave = map(job.submit, range(16_000))  # over what a node holds at once
-                outcomes += await asyncio.gather(*wave, return_exceptions=True)
+                async with asyncio.timeout(120):  # or some submit is neither taken nor refused
+                    outcomes += await asyncio.gather(*wave, return_exceptions=True)
             return outcomes
 
     with ThreadPoolExecutor(1) as pool:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]
 
 
 def blocks(page, language):
@@ -73,6 +73,13 @@ def test_the_iterating_guide(cluster, reader):
     assert reader.run("python steer.py") == "an earlier run closed the job\n"
 
 
+def test_the_synthesis_guide(cluster, reader):
+    reader.save("docs/guide-synthesis.md")
+    for _ in range(3):
+        reader.start("agents.py")
+    assert reader.run("python stages.py") == "cats!!\n"
+
+
 def test_the_testing_page(reader):
     reader.save("docs/testing.md")
     assert "1 passed" in reader.run("python -m pytest -q --basetemp=temp")
@@ -89,4 +96,5 @@ def test_links_lead_somewhere(page):
 
 
 def test_the_readme_lists_every_page():
-    assert [page.name for page in PAGES[1:] if f"(docs/{page.name})" not in PAGES[0].read_text()] == []
+    readme = PAGES[0].read_text()
+    assert [page.name for page in PAGES[1:] if f"({page.relative_to(ROOT)})" not in readme] == []

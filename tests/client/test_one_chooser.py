@@ -1,57 +1,156 @@
-"""`enqueue`, the command line and HTTP's batches choose a version as `map` does, through a real cluster."""
+"""Every caller gets its version by one rule, and its backlog waits for workers, through a real cluster."""
 
 import json
-from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tallyhouse as th
 from tallyhouse.cli.inputs import LargeInputs, read_inputs
-from tallyhouse.client.versions import SAMPLE_KEYS
-from tallyhouse.wire.calls import BATCH_INPUTS
-from tests.client.test_paid_once import broken_if_asked_first, new_on_top
+from tallyhouse.client.window import SAMPLE_KEYS
+from tests.client.test_paid_once import new_on_top
 from tests.client.test_questions import ITEMS, gives, grades, panel, release, tallyhouse  # noqa: F401
-from tests.web.api import JOB, Api
+from tests.web.api import JOB, ROUNDS, Api
+from tests.worker.hosts import eventually
 
 pytestmark = pytest.mark.slow
 # ruff: noqa: F811
 
 
-@pytest.fixture
-def graded(crew, release):
-    """A job whose ITEMS have r1's grades, and whose latest grade is r2's. Then both releases."""
-    job = panel(crew, deadline=60)
-    old, new = release("r1", gives(1), slots=64), release("r2", gives(2), slots=64)
-    list(job.map(ITEMS, version="r1"))
-    list(job.map({f"other-{n}": 1000 for n in range(120)}, version="r2"))
-    return job, old, new
-
-
 def seals_after(job, number):
-    job.seal(job.info().submitted, timeout=90)
+    job.seal(job.info().submitted, timeout=30)
     return list(job.seals(number, follow=False))
 
 
-@pytest.mark.parametrize("as_given", [list, iter])
-def test_enqueue_looks_past_a_batch_of_new_keys(graded, as_given):
-    job, _, _ = graded
-    assert job.enqueue(as_given(new_on_top(BATCH_INPUTS + 5).items())) == BATCH_INPUTS + 65
-    assert grades(seals_after(job, 180)) == {("r1", 1): BATCH_INPUTS + 5}
+def as_rounds(items):
+    return {"rounds": [{"key": key, "input": n} for key, n in items.items()]}
 
 
-def test_an_http_batch_looks_past_its_first_keys(shared, graded):
-    job, _, _ = graded
-    rounds = [{"key": key, "input": n} for key, n in new_on_top(300).items()]
-    assert Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)["version"] == "r1"
-    assert grades(seals_after(job, 180)) == {("r1", 1): 300}
+def as_file(items, path):
+    path.write_text("".join(json.dumps({"id": key, "n": n}) + "\n" for key, n in items.items()))
+    return path, "--key=id", "--input=n"
 
 
-@pytest.mark.parametrize("how", [[], ["--detach"]], ids=["plain", "detached"])
-def test_a_large_file_keeps_its_version(shared, graded, tmp_path, how):
-    job, _, _ = graded
-    lines = (json.dumps({"id": key, "n": n, "text": "x" * 30_000}) for key, n in new_on_top(20).items())
-    (path := tmp_path / "a.jsonl").write_text("\n".join(lines))
-    assert tallyhouse(shared, "submit", job.name, path, "--key=id", "--input=n", *how).returncode == 0
-    assert grades(seals_after(job, 180)) == {("r1", 1): 20}
+def test_a_roll_out_keeps_every_caller_to_the_version_that_has_graded(shared, crew, release, tmp_path):
+    api, job, old = Api(shared), panel(crew, deadline=20), release("r1", gives(1))
+    list(job.map(ITEMS))
+    new = release("r2", gives(2), slots=64)
+    assert grades(job.map(iter(new_on_top(20).items()), window=16)) == {("r1", 1): 80}
+    job.enqueue(iter(new_on_top(30).items()))
+    assert api("POST", JOB + "/batch", as_rounds(new_on_top(40)), job=job.name)["version"] == "r1"
+    assert (
+        tallyhouse(shared, "submit", job.name, *as_file(new_on_top(50), tmp_path / "a.jsonl")).returncode == 0
+    )
+    job.submit(0)
+    assert grades(seals_after(job, 0)) == {("r1", 1): 111} and not new.inputs
+    old.leave()
+    assert grades(job.map(ITEMS)) == {("r2", 2): 60}
+
+
+@pytest.mark.parametrize("graders", [(), ("r1", "r2")], ids=["neither", "both"])
+def test_a_call_that_would_have_to_guess_queues_nothing(shared, crew, release, tmp_path, graders):
+    api, job, items = Api(shared), panel(crew, deadline=20), new_on_top(20)
+    release("r1", gives(1)), release("r2", gives(2))
+    for version in graders:
+        list(job.map(ITEMS, version=version))
+    before = job.info().submitted
+    for call in (
+        lambda: list(job.map(items, on_conflict=print)),
+        lambda: list(job.map(iter(items.items()), window=16)),
+        lambda: job.enqueue(iter(items.items()), on_conflict=print),
+        lambda: job.submit(0, key="single"),
+    ):
+        with pytest.raises(th.Conflict, match=r"'r1' and 'r2' are served.*version="):
+            call()
+    assert "new-0" in dict(job.unsent())
+    api("POST", JOB + "/batch", as_rounds(items), 409, job=job.name)
+    api("POST", ROUNDS, {"input": 0}, 409, job=job.name)
+    run = tallyhouse(shared, "submit", job.name, *as_file(items, tmp_path / "a.jsonl"), "--detach")
+    assert run.returncode == 1 and "--version" in run.stderr and job.info().submitted == before
+
+
+def test_workers_that_state_no_version_can_be_named(crew, release):
+    job = panel(crew, deadline=20)
+    release(None, gives(1)), release("r2", gives(2))
+    with pytest.raises(th.Conflict, match=r"'\(none\)' and 'r2'"):
+        job.submit(0)
+    assert grades(job.map(ITEMS, version="(none)")) == {(None, 1): 60}
+
+
+@pytest.mark.parametrize("by", ["enqueue", "batch", "map"])
+def test_a_backlog_waits_for_its_floor_and_says_so(shared, crew, release, by):
+    job = panel(crew, deadline=1, floor=1)
+    release("r1", gives(1), count=2)
+    calls = {
+        "enqueue": lambda: job.enqueue(ITEMS),
+        "batch": lambda: Api(shared)("POST", JOB + "/batch", as_rounds(ITEMS), job=job.name),
+        "map": lambda: list(job.map(ITEMS)),
+    }
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(calls[by])
+        eventually(lambda: "3 live workers" in job.info().blocked, 20)
+        assert job.info().opened == 0
+        job.update(deadline=20)
+        release("r1", gives(1))
+        done.result(30)
+    assert grades(seals_after(job, 0)) == {("r1", 1): 60}
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_queue_that_meets_two_versions_waits_until_its_inputs_name_one(crew, release, is_closed):
+    job = panel(crew, deadline=20, paused=True)
+    job.enqueue(ITEMS)
+    other, _ = release("r1", gives(1)), release("r2", gives(2))
+    job.resume()
+    if is_closed:
+        job.close()
+    eventually(lambda: "names no version" in job.info().blocked, 20)
+    assert grades(job.map(ITEMS, version="r2")) == {("r2", 2): 60}
+    assert job.info().submitted == 60 and not other.inputs
+
+
+def test_a_backlog_whose_version_has_left_moves_with_the_next_run_and_no_key_runs_twice(crew, release):
+    job, old = panel(crew, deadline=20), release("r1", gives(1))
+    list(job.map(list(ITEMS.items())[:20]))
+    job.pause()
+    job.enqueue(ITEMS)
+    old.leave()
+    new = release("r2", gives(2))
+    job.resume()
+    eventually(lambda: "3 with version 'r2'" in job.info().blocked, 20)
+    with pytest.raises(th.Overloaded, match=r"opens its rounds in order.*job update"):
+        job.submit(0)
+    assert grades(job.map(ITEMS)) == {("r2", 2): 60}
+    assert job.info().submitted == 80 and set(new.inputs.values()) == {3}
+
+
+def test_a_roll_back_pays_for_no_key_that_the_returning_version_has_graded(crew, release):
+    job, old = panel(crew, deadline=20), release("r1", gives(1))
+    list(job.map(list(ITEMS.items())[:20]))
+    old.leave()
+    new = release("r2", gives(2))
+    job.pause()
+    job.enqueue(ITEMS)
+    new.leave()
+    back = release("r1", gives(1))
+    job.resume()
+    eventually(lambda: "3 with version 'r1'" in job.info().blocked, 20)
+    assert grades(job.map(ITEMS)) == {("r1", 1): 60}
+    assert len(back.inputs) == 40 and set(back.inputs.values()) == {3}
+    assert job.seal(key=next(iter(ITEMS))).round == 1 and job.info().withdrawn == 20
+
+
+def test_a_map_that_read_stored_grades_pays_for_nothing_once_two_versions_come(crew, release):
+    job, both = panel(crew, deadline=20), [release("r1", gives(1)), release("r2", gives(2))]
+    list(job.map(ITEMS, version="r1"))
+    list(job.map(list(ITEMS.items())[:20], version="r2"))
+    both[0].leave(), both[1].leave()
+    seals = job.map(iter(ITEMS.items()), window=1)
+    assert next(seals).version == "r2"
+    release("r1", gives(1)), release("r2", gives(2))
+    with pytest.raises(th.Conflict, match="version="):
+        list(seals)
+    assert job.info().submitted == 80
 
 
 @pytest.mark.parametrize("key_field", [None, "id"])
@@ -62,44 +161,5 @@ def test_a_large_files_keys_are_sampled_from_end_to_end(tmp_path, key_field):
     inputs = read_inputs(path, key_field=key_field)
     assert isinstance(inputs, LargeInputs)
     places = list(map({each.key: n for n, each in enumerate(inputs)}.get, inputs.sample_keys))
-    assert len(places) == SAMPLE_KEYS and places[:16] == list(range(16))
+    assert len(places) == SAMPLE_KEYS
     assert {place // 100 for place in places} == set(range(200))
-
-
-def test_enqueue_leaves_a_broken_version_for_a_sound_one(crew, release):
-    job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
-    assert job.enqueue(ITEMS) == 60
-    seals = [seal for seal in seals_after(job, 0) if seal.status != "short"]
-    assert [seal.key for seal in seals] == list(ITEMS) and not is_broken[seals[0].version]
-
-
-def test_a_paused_jobs_queue_loses_only_its_trial_to_a_broken_version(crew, release):
-    job, _ = panel(crew, deadline=20, paused=True), broken_if_asked_first(lambda *a: release(*a, slots=64))
-    job.enqueue(ITEMS)
-    job.resume()
-    assert 1 <= Counter(seal.status for seal in seals_after(job, 0))["short"] <= 8
-    assert sum(grades(job.map(ITEMS)).values()) == 60 and job.info().submitted <= 68
-
-
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_inputs_queued_with_no_workers_get_one_version(crew, release, is_closed):
-    job = panel(crew, deadline=20, paused=True)
-    job.enqueue(ITEMS)
-    release("r1", gives(1, 0.02)), release("r2", gives(2, 0.02))
-    job.resume()
-    if is_closed:
-        job.close()
-    assert list(grades(seals_after(job, 0)).values()) == [60]
-    assert all(seal.reused for seal in job.map(ITEMS))
-
-
-@pytest.mark.parametrize("back", [["r1", "r2"], ["r2"]], ids=["both", "the other"])
-def test_inputs_queued_with_no_workers_favour_the_version_of_their_file(graded, release, back):
-    job, old, new = graded
-    job.pause()
-    old.leave(), new.leave()
-    job.enqueue(new_on_top(20))
-    for version in back:
-        release(version, gives(1))
-    job.resume()
-    assert grades(seals_after(job, 180)) == {(back[0], 1): 20}

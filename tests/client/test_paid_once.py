@@ -1,7 +1,6 @@
 """No fault, slow source or bad row moves a graded file to another version, through a real cluster."""
 
 import asyncio
-import itertools
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -46,89 +45,9 @@ def new_on_top(count):
 def test_new_records_on_top_do_not_move_a_file(crew, release, inputs, window):
     job, old, new = panel(crew), release("r1", gives(1)), release("r2", gives(2))
     list(job.map(ITEMS, version="r1"))
-    job.submit(1000, key="smoke", version="r2").result(10)
     seals = list(job.map(inputs(), window=window))
     assert set(grades(seals)) == {("r1", 1)} and sum(seal.reused for seal in seals) == 60
     assert all(old.inputs[n] == 3 and not new.inputs[n] for n in range(60))
-
-
-def test_many_drafts_of_a_few_keys_do_not_outvote_a_file(crew, release):
-    job, _, other = panel(crew), release("r1", gives(1)), release("r2", gives(2))
-    list(job.map(ITEMS, version="r1"))
-    drafted, conflicts = list(ITEMS)[:5], []
-    for draft in range(1000, 1004):
-        list(job.map(dict.fromkeys(drafted, draft), version="r2", replace=True))
-    list(job.map({key: ITEMS[key] for key in drafted}, version="r1", replace=True))
-    seals = job.map(ITEMS, on_conflict=lambda key, _: conflicts.append(key))
-    assert grades(seals) == {("r1", 1): 60} and not conflicts and min(other.inputs) == 1000
-
-
-@pytest.mark.parametrize("as_given", [lambda items: items, iter], ids=["a dict's items", "an iterator"])
-def test_later_keys_find_the_version_that_graded_the_smaller_file(crew, release, as_given):
-    job, _, other = panel(crew, deadline=20), release("r1", gives(1)), release("r2", gives(2))
-    list(job.map(ITEMS, version="r1"))
-    list(job.map({f"other-{n}": 1000 for n in range(120)}, version="r2"))
-    seals = job.map(as_given(new_on_top(20).items()))
-    assert grades(seals) == {("r1", 1): 80} and set(other.inputs) == {1000}
-
-
-def test_a_slow_canary_does_not_hold_up_a_new_jobs_first_run(crew, release):
-    for version in "r1", "r2":
-        release(version, lambda task: asyncio.sleep(60 if task.input == 0 else 0, 1), slots=8)
-    answers = panel(crew, deadline=100).map(ITEMS, ordered=False)
-    assert sum(grades(itertools.islice(answers, 59)).values()) == 59
-
-
-def broken_if_asked_first(release):
-    is_broken = {}
-
-    def answer_as(version):
-        return lambda task: (raises if is_broken.setdefault(version, not is_broken) else gives(1))(task)
-
-    release("r1", answer_as("r1")), release("r2", answer_as("r2"))
-    return is_broken
-
-
-@pytest.mark.parametrize("keys", [list("abcdefgh"), [None] * 8], ids=["keys", "no keys"])
-def test_an_http_batch_is_not_given_to_a_broken_version_beside_a_sound_one(shared, crew, release, keys):
-    job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
-    rounds = [{"key": key, "input": n} for n, key in enumerate(keys)]
-    batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
-    seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
-    assert [(seal.key, seal.status) for seal in seals] == [(key, "complete") for key in keys]
-    assert {seal.version for seal in seals} == {batch["version"]} and not is_broken[batch["version"]]
-
-
-@pytest.mark.parametrize("keys", [list("abcdefgh"), [None] * 8], ids=["keys", "no keys"])
-def test_the_next_http_batch_leaves_a_broken_version_for_a_sound_one(shared, crew, release, keys):
-    job, is_broken = panel(crew, deadline=20), broken_if_asked_first(release)
-    rounds = [{"key": key, "input": n, "retry": True} for n, key in enumerate(keys)]
-    for status in "short", "complete":
-        job.pause()  # so that it gets no trial
-        batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
-        job.resume()
-        seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
-        assert [(seal.key, seal.status) for seal in seals] == [(key, status) for key in keys]
-        assert {seal.version for seal in seals} == {batch["version"]}
-    assert not is_broken[batch["version"]]
-
-
-def test_an_http_batch_without_keys_runs_nothing_twice_in_a_job_of_one_attempt(shared, crew, release):
-    both, job = [release(name, raises) for name in ("r1", "r2")], crew.job(th.Sum(), fanout=1, attempts=1)
-    batch = Api(shared)("POST", JOB + "/batch", {"rounds": [{"input": 0}]}, job=job.name)
-    job.seal(1, timeout=30)
-    assert batch["rounds"] == [1] and sum(each.inputs[0] for each in both) == job.info().submitted == 1
-
-
-@pytest.mark.parametrize(("bad", "rounds"), [(0, 8), (2, 8), (3, 8)])
-def test_bad_rows_on_top_of_an_http_batch_cost_no_second_grade(shared, crew, release, bad, rounds):
-    both = [release(name, lambda task: raises(task) if task.input < bad else 1) for name in ("r1", "r2")]
-    job, inputs = panel(crew, deadline=20), [{"key": str(n), "input": n} for n in range(8)]
-    batch = Api(shared)("POST", JOB + "/batch", {"rounds": inputs}, job=job.name)
-    seals = [job.seal(number, timeout=30) for number in batch["rounds"]]
-    assert [seal.status == "short" for seal in seals] == [n < bad for n in range(8)]
-    assert {seal.version for seal in seals} == {batch["version"]} and job.info().submitted <= rounds
-    assert all(sum(n in each.inputs for each in both) == 1 for n in range(bad, 8))
 
 
 @pytest.mark.parametrize("call", ["map", "submit", "seal"])
@@ -146,18 +65,11 @@ def test_a_call_waits_for_its_versions_workers_who_have_just_dropped_out(crew, r
         seals = pool.submit(calls[call])
         time.sleep(0.3)
         release("r2", gives(2))
-        assert set(grades(seals.result(20))) == {("r2", 2)} and set(other.inputs) == {0}
-
-
-@pytest.mark.parametrize("retry", [True, False])
-def test_only_bad_rows_are_tried_on_the_other_version(crew, release, retry):
-    both = [release(name, lambda task: raises(task) if task.input < 3 else 1) for name in ("r1", "r2")]
-    job, rounds = panel(crew), []
-    for _ in range(3):
-        assert sum(seal.status == "short" for seal in job.map(ITEMS, retry=retry)) == 3
-        rounds.append(job.info().submitted)
-    assert sorted(len(each.inputs) for each in both) == [3, 60]
-    assert rounds == ([63, 66, 69] if retry else [63] * 3)
+        if call == "map":  # both have graded the job
+            assert isinstance(seals.exception(20), th.Conflict)
+        else:
+            assert set(grades(seals.result(20))) == {("r2", 2)}
+        assert set(other.inputs) == {0}
 
 
 def test_scattered_bad_rows_are_neither_an_outage_nor_a_broken_version_on_a_rerun(crew, release):

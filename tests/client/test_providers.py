@@ -26,6 +26,7 @@ def test_the_public_retry_is_the_one_that_handlers_raise():
     assert all(getattr(th, name).__module__.startswith("tallyhouse") for name in set(th.__all__) - {"aio"})
 
 
+@pytest.mark.timed(alone=True)  # a busy neighbour bunches the calls that the provider counts by the clock
 def test_a_rate_limit_gives_a_slower_run_with_full_panels_and_says_why(crew, caplog):
     bucket, calls = [100.0, time.monotonic()], Counter()
 

@@ -221,24 +221,10 @@ def test_late_work_crosses_versions_only_where_they_are_mixed(crew, release, ver
     assert {outcome.reason for outcome in old.outcomes[:3]} == {None if late else "other_question"}
 
 
-@pytest.mark.parametrize(
-    "broken",
-    [raises, gives("not a number"), lambda task: raises(task) if task.input % 2 else 2],
-    ids=["raises", "invalid", "half"],
-)
-def test_a_map_leaves_a_broken_version_however_many_slots_it_has(crew, release, broken):
-    release("sound", gives(1, 0.05), slots=2)
-    release("broken", broken, count=6, slots=50)
-    assert grades(panel(crew).map(ITEMS)) == {("sound", 1): 60}
-
-
-def test_single_submits_and_periodic_rounds_leave_a_broken_version(crew, release):
+def test_periodic_rounds_leave_a_broken_version(crew, release):
     release("sound", gives(1, 0.1), slots=2)
     release("broken", raises, slots=2)
-    job = panel(crew)
-    rounds = [job.submit(input, key=key) for key, input in ITEMS.items()]
-    assert sum(round.result(30).status == "short" for round in rounds) <= 6
-    periodic = panel(crew, every=0.1, deadline=1, input=0)
+    periodic = panel(crew, every=0.1, deadline=5, input=0)
     assert sum(periodic.seal(number).status == "short" for number in range(1, 31)) <= 2
 
 
@@ -266,7 +252,7 @@ def test_inputs_that_no_version_can_grade_do_not_move_a_file_to_another_version(
     for version in "r1", "r2":
         release(version, lambda task: raises(task) if task.input < 5 else 1)
     job = panel(crew)
-    runs = [list(job.map(ITEMS)) for _ in range(2)]
+    runs = [list(job.map(ITEMS, version=version)) for version in ("r2", None)]
     assert runs[0][5:] == runs[1][5:] and len(grades(runs[0][5:])) == 1
 
 
@@ -359,11 +345,10 @@ def test_http_insists_on_judges_replaces_and_retries_as_python_does(shared, crew
 def test_a_batch_over_http_gets_one_versions_grades_and_names_it(shared, crew, release):
     api, job, path = Api(shared), panel(crew), JOB + "/batch"
     rounds = [{"key": key, "input": input} for key, input in ITEMS.items()]
-    assert "no live worker" in api("POST", path, {"rounds": rounds}, 429, job=job.name)["message"]
     scores = {"r1": 1, "r2": 2}
-    for version, score in scores.items():
-        release(version, gives(score, 0.05), slots=4)
+    release("r1", gives(1, 0.05), slots=4)
     first = api("POST", path, {"rounds": rounds}, job=job.name)
+    release("r2", gives(2, 0.05), slots=4)
     chosen = first["version"]
     assert grades(job.seal(n, timeout=30) for n in first["rounds"]) == {(chosen, scores.pop(chosen)): 60}
     assert api("POST", path, {"rounds": rounds}, job=job.name)["rounds"] == first["rounds"]

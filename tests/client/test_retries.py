@@ -13,8 +13,9 @@ from tallyhouse.client.retries import ASKS, Retries
 
 def seal(status="short", closed_by="deadline", **counts):
     """Of a round with three seats and a floor of two."""
-    usual = dict.fromkeys(["silent", "failed", "unoffered", "waiting", "unknown"], 0)
+    usual = dict.fromkeys(["owed", "silent", "failed", "unoffered", "waiting", "unknown"], 0)
     usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1, "disrupted": False}
+    usual |= {"failures": {}}
     return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)
 
 
@@ -62,8 +63,14 @@ def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
         (seal(failed=2, silent=1), 1),
         (seal(), 1),
         (seal("partial"), 1),
+        (seal("partial", owed=1, retried=1), 2),
+        (seal("partial", owed=2, waiting=1, retried=1), 2),
+        (seal("partial", owed=2, retried=1), 1),
+        (seal("partial", owed=1, retried=1, failed=1), 1),
         (seal("partial", "decided", eligible=0), 1),
         (seal("partial", eligible=0), ASKS),
+        (seal("partial", eligible=0, failures={"too_large": 1}), 1),
+        (seal(disrupted=True, failures={"round_full": 1}), 1),
         (seal(unoffered=3), ASKS),
         (seal(unknown=2), ASKS),
     ],

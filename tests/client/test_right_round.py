@@ -64,3 +64,20 @@ def test_the_latest_short_round_is_the_highest_that_has_settled(job):
     assert job.latest_short().round == 2
     job.cancel(running=True)
     assert job.seal(1).status == "short" and job.latest_short().round == 2
+
+
+@pytest.mark.parametrize("other_inputs", [[], [1]], ids=["latest", "earlier"])
+def test_a_round_is_thin_by_waves_that_its_job_had_only_for_a_while(crew, other_inputs):
+    def vote(task, _):
+        return "yn"[task.seat % 2]
+
+    crew.hire(vote, 4)
+    job = crew.job(th.Vote(), floor=0.3, deadline=20)
+    job.update(wave=5, until=th.Lead(4))
+    first = job.submit(0, key="k").result(30)
+    crew.hire(vote, 6)
+    job.update(wave=None, until=None)
+    for each in other_inputs:
+        job.submit(each, key="k", replace=True).result(30)
+    second, third = (job.submit(0, key="k", retry="thin", replace=True).result(30) for _ in range(2))
+    assert (first.fresh, first.record.most_seats, second.fresh, third.round) == (4, 10, 10, second.round)

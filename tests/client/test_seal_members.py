@@ -28,7 +28,7 @@ def test_a_seal_pickles_without_its_client_and_turns_into_a_dict():
     bench = Bench()
     bench.submit()
     bench.send(1, range(10))
-    seal = Seal(bench.seals[0], SimpleNamespace(spec=bench.spec, link=threading.Lock()))
+    seal = Seal(bench.seals[0], bench.spec, SimpleNamespace(blobs=threading.Lock()))
     seal.reused = True
     copy = pickle.loads(pickle.dumps(seal))
     assert (copy, copy.value, copy.reused, copy.explain()) == (seal, seal.value, True, seal.explain())

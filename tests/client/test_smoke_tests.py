@@ -12,15 +12,16 @@ PAIRS = list(ITEMS.items())
 
 
 @pytest.mark.parametrize("is_closed", [False, True])
-def test_a_generator_of_the_file_gets_its_grades(crew, release, is_closed):
+def test_a_generator_of_the_file_pays_for_nothing_and_is_told_to_name_its_version(crew, release, is_closed):
     job = panel(crew, deadline=20)
     release("r1", gives(1)), release("r2", gives(2))
     list(job.map(PAIRS, version="r1"))
     list(job.map(PAIRS[:40], version="r2"))
     if is_closed:
         job.close()
-    assert grades(job.map(iter(PAIRS))) == {("r1", 1): 60}
-    assert grades(job.map(iter(PAIRS[:40]))) == {("r2", 2): 40}
+    with pytest.raises(th.Conflict, match=r"'r1'.*[Nn]ame"):
+        list(job.map(iter(PAIRS)))
+    assert grades(job.map(iter(PAIRS), version="r1")) == {("r1", 1): 60}
     assert job.info().submitted == 100
 
 
@@ -43,11 +44,3 @@ def test_a_closed_job_that_no_one_version_has_graded_names_the_other(crew, relea
     with pytest.raises(th.JobClosed, match="'r2' graded key 'item-40'"):
         list(job.map(PAIRS))
     assert grades(job.map(PAIRS[40:])) == {("r2", 2): 20}
-
-
-def test_enqueue_reads_past_a_first_batch_that_both_have_graded(crew, release):
-    job, pairs = panel(crew, deadline=20), [(n, "x" * 100_000) for n in range(30)]
-    release("r1", gives(1)), release("r2", gives(2))
-    list(job.map(pairs, version="r1"))
-    list(job.map(pairs[:15], version="r2"))
-    assert (job.enqueue(iter(pairs)), job.info().submitted) == (30, 45)

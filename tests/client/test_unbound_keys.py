@@ -24,8 +24,8 @@ def test_a_batch_with_such_a_key_waits_for_workers(shared, crew, is_queued):
     first = job.submit(0, key="0")
     assert is_queued or first.result(20).status == "short"
     rounds = [{"key": str(n), "input": n} for n in range(2)]
-    Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name, expect=429)
-    assert job.info().submitted == 1
+    batch = Api(shared)("POST", JOB + "/batch", {"rounds": rounds}, job=job.name)
+    assert (batch["rounds"], batch["version"]) == ([1, 2], None) and job.info().opened == (not is_queued)
 
 
 @pytest.mark.parametrize("by", ["enqueue", "batch"])

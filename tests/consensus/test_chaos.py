@@ -9,9 +9,17 @@ FOUND_BUGS = [
 
 
 @pytest.mark.parametrize("seed", [*range(100), *FOUND_BUGS])
-def test_random_faults_change_no_committed_entry_and_the_group_heals(seed):
-    Chaos(seed).run()
+@pytest.mark.parametrize("compares", [False, True], ids=["no digests", "digests"])
+def test_random_faults_change_no_committed_entry_and_the_group_heals(seed, compares):
+    chaos = Chaos(seed)
+    chaos.group.compares = compares
+    chaos.run()
 
 
 def test_a_seed_replays_exactly():
     assert Chaos(7).run().history == Chaos(7).run().history
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_group_heals_on_far_nodes_and_slow_disks(seed):
+    Chaos(seed, is_slow=True).run()

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from tallyhouse.consensus.disk import Output
+from tallyhouse.consensus.latency import Latency
 from tallyhouse.consensus.leader import Leader
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
@@ -218,9 +219,8 @@ def test_copies_of_an_earlier_terms_entry_do_not_commit_it():
     log = Log(Position(1, 1, seats))
     log.append(Entry(1))
     machine = Machine(Mock(**{"propose.return_value": None}), log, SMALL, Random(0))
-    leader = Leader(
-        3, seats, Placement("a", 0, list("abc")), log, machine, Audit(machine, log), Output(), SMALL, now=0
-    )
+    parts = log, machine, Audit(machine, log), Output(), Latency(SMALL), SMALL
+    leader = Leader(3, seats, Placement("a", 0, list("abc")), *parts, now=0)
     log.synced, machine.applied = 3, 1
     for match, commit in [(2, 1), (3, 3)]:
         leader.replication.appended(leader.replication.peers["b"], Appended(3, 2, match, 0, fit=True), now=0)
@@ -275,7 +275,7 @@ def starve(group, replica, seconds, most_s):
 def test_with_one_node_lost_and_one_starved_the_third_leads_and_stays(seed, most_s):
     group = Group(seed=seed).start().settle()
     group.run(0.3)
-    group.b.member.set_cramped(SHORT_OF_CPU)
+    group.b.member.set_shortage(SHORT_OF_CPU)
     starve(group, group.b, 3, most_s)
     terms = len(group.terms)
     group.a.kill()
@@ -298,7 +298,7 @@ def test_a_leader_that_has_seen_one_follower_stall_stays_when_the_other_is_kille
 def test_a_deaf_leader_steps_down_as_soon_when_a_follower_is_starved():
     group = Group().start().settle()
     for follower in group.b, group.c:
-        follower.member.set_cramped(SHORT_OF_CPU)
+        follower.member.set_shortage(SHORT_OF_CPU)
     group.run(0.3)
     group.network.partition("bc", "a", one_way=True)
     assert group.until(lambda: group.a.status().role != "leader") < 0.35

@@ -48,14 +48,14 @@ def test_votes_for_a_lost_identity_do_not_elect_the_next_one():
     group.until(lambda: leads(group.b))
     group.run(0.01)
     votes = [(sender, vote) for sender, to, vote in sent if to == "b" and isinstance(vote, Vote)]
-    assert {sender for sender, vote in votes if vote.granted and not vote.trial} == {"a", "c"}
+    assert {sender for sender, vote in votes if vote.granted and not vote.pre_vote} == {"a", "c"}
 
     group.network.partition("abc", "abc")
     restore(group.b, old_image)
     for _ in range(300):
-        for trial in True, False:
+        for pre_vote in True, False:
             for sender, vote in votes:
-                if vote.trial == trial and (trial or group.b.status().term == vote.term):
+                if vote.pre_vote == pre_vote and (pre_vote or group.b.status().term == vote.term):
                     group.b.receive(sender, vote)
             group.run(0.005)
             assert not leads(group.b)

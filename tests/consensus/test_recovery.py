@@ -6,7 +6,9 @@ import pytest
 from tallyhouse.cli.recovery import SURVEY_S
 from tallyhouse.consensus.ballot import FIRST_EPOCH_AT, FORCE_COMMAND, epoch, least_epoch_at
 from tallyhouse.consensus.messages import Force, Order, Vote, VoteRequest
+from tests.consensus.test_distance import running
 from tests.sim.group import SMALL, Group
+from tests.sim.hardware import Hardware
 
 
 def only_a_and_b_hold_entries_and_both_die():
@@ -140,7 +142,7 @@ def c_has_the_best_log_that_is_left(disk, seed=0):
 def assert_c_wins(group, told):
     terms = len(group.terms)
     for name in told:
-        force(group, name, gone="abc")  # so that only their own trials keep them from it
+        force(group, name, gone="abc")  # so that only their own pre-votes keep them from it
     group.until(lambda: len(group.terms) > terms, 10)
     assert group.leader is group.c
 
@@ -171,6 +173,19 @@ def test_any_word_from_a_better_log_stops_a_forced_candidate(disk, lost):
     )
     force(group, "b", gone="ac")
     assert not group.clock.run(20, lambda: group.leader)
+
+
+@pytest.mark.parametrize("hardware", [Hardware(sync_s=0.5), Hardware(trip_s=0.15), Hardware(0.15, 0.5)])
+@pytest.mark.parametrize(("nodes", "gone", "within_s"), [("abc", "ab", 10), ("abcde", "abc", 90)])
+def test_one_order_is_enough_though_pre_votes_are_far_apart(hardware, nodes, gone, within_s):
+    group = running(hardware, nodes)
+    for name in gone:
+        group.replicas[name].kill()
+    group.run(10)
+    for replica in group.up:
+        force(group, replica.name, gone)
+    group.forced = True
+    group.until(lambda: group.leader, within_s)
 
 
 def test_consent_to_a_forced_recovery_lapses():
@@ -345,18 +360,18 @@ def test_a_nearly_full_leader_hands_over_unless_every_disk_is():
     group = Group().start().settle()
     group.run(0.3)
     for replica in reversed(group.up):
-        replica.member.set_cramped(True)
+        replica.member.set_shortage(True)
         group.run(0.1)
     group.run(1)
     assert group.leader is group.a
-    group.c.member.set_cramped(False)
+    group.c.member.set_shortage(False)
     group.until(lambda: group.leader is group.c, 0.3)
     group.run(6)
     assert group.leader is group.c
     group.c.member.pass_lead("a", group.c.now)
     group.run(1)
     assert group.leader is group.c
-    group.a.member.set_cramped(False)
+    group.a.member.set_shortage(False)
     group.until(lambda: group.leader is group.a, 1)
 
 

@@ -15,7 +15,7 @@ from tallyhouse.drill.audit.job import audit_job
 from tallyhouse.drill.audit.live import audit_live
 from tallyhouse.drill.audit.seals import list_hash
 from tallyhouse.drill.audit.spans import Spans, spells_of
-from tallyhouse.drill.audit.truth import Truth
+from tallyhouse.drill.audit.truth import STALE_S, Truth
 from tallyhouse.drill.crew import ORDERS_FILE, Orders, restore
 from tallyhouse.drill.part import load_logs
 from tallyhouse.drill.plan import Plan
@@ -220,7 +220,7 @@ def test_a_complete_bought_by_calling_the_living_silent(history, truth):
         history, 1, owed=0, waiting=0, unknown=0, silent=seal.silent + seal.owed + 10, quorum=24, elapsed=2.5
     )
     history.readings[0].held[0] = history.job.first + 2.5
-    truth.due[3] = Spans(spells_of(np.arange(100), -9, 9))
+    truth.due[1] = Spans(spells_of(np.arange(100), -9, 9))
     assert broken(history, truth)["live workers' seats were left out of the base"] == 4
 
 
@@ -242,6 +242,7 @@ def test_a_late_seal_is_excused_only_without_a_majority(history, truth):
 def test_an_input_submitted_without_a_majority_gets_its_whole_deadline(history, truth, lost, late):
     history.submitted = [history.job.first + 0.5 * turn for turn in range(len(history.copies["a"]))]
     history.job = history.job._replace(kind=replace(history.job.kind, every_s=0))
+    truth.due[3] = truth.due[1]  # it ran with the patience of a job that carries late work
     truth.troubles.outages.append(records.Outage(lost, 3.0, 3.0))
     history.readings[0].held[ROUND - 1] = 6.9  # it was submitted at -0.5
     assert ("a seal was more than a second late" in broken(history, truth)) == late
@@ -264,16 +265,27 @@ def test_a_skipped_start_and_an_early_task(history, truth):
 
 def test_late_work_against_the_policy(history, truth):
     history.job = history.job._replace(kind=replace(history.job.kind, late="refuse"))
+    truth.due[3] = truth.due[1]  # it ran with the patience of a job that carries late work
     assert broken(history, truth) == {"late work joined a round against the job's policy": 5}
 
 
+def steady_around(truth, sample):
+    """All 70 that live on, unless a busy machine made some slow to move between gateways."""
+    workers = np.arange(len(truth.ids))
+    start, end = sample["asked"] - STALE_S - truth.slack_s, sample["got"] + truth.slack_s
+    steady = truth.steady.cover(workers, np.full(len(workers), start), np.full(len(workers), end)).sum()
+    assert 35 < steady <= 70
+    return steady
+
+
 @pytest.mark.parametrize(
-    ("after_s", "count"), [(3.3, 100), (4, 60), (0, 101)], ids=["stale", "low", "doubled"]
+    ("after_s", "count"), [(3.3, 100), (4, None), (0, 101)], ids=["stale", "low", "doubled"]
 )
 def test_a_wrong_count(kept, truth, after_s, count):
     samples, found = np.load(kept / "live.npy"), Findings()
     assert audit_live(samples, ["a", "b", "c"], truth, found).stale_ms_max <= 2000 and not found.breaches
-    samples["count"][np.flatnonzero(samples["asked"] > after_s)[0]] = count
+    at = np.flatnonzero(samples["asked"] > after_s)[0]
+    samples["count"][at] = count or steady_around(truth, samples[at]) - 10
     assert audit_live(samples, ["a", "b", "c"], truth, found).stale_ms_max > 2000
     assert list(found.breaches) == ["the live count was over 2 s old"]
 

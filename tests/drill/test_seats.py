@@ -148,7 +148,10 @@ def test_a_takeover_that_does_not_wait(do):
     ("deadline_s", "patience"), [(0.5, 0.05), (2, 0.2), (2.2, 0.22), (3, 1), (5, 3), (60, 15), (600, 60)]
 )
 def test_the_patience_follows_the_deadline(deadline_s, patience):
-    assert patience_s(deadline_s) == pytest.approx(patience)
+    kind = scenario.JobKind(count=1, fanout=1, every_s=100, deadline_s=deadline_s, late="carry")
+    assert patience_s(kind) == pytest.approx(patience)
+    for only_chance in {"late": "auto"}, {"late": "refuse"}, {"every_s": 0}:
+        assert patience_s(msgspec.structs.replace(kind, **only_chance)) == max(3, patience)
 
 
 @pytest.mark.parametrize("sealed_s", [4.97, 5.05, 5.5])

@@ -10,9 +10,10 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse.limits import MIB
+from tallyhouse.wire.disks import RESERVE_BYTES
 from tests.cli.test_admin import add, run
 from tests.faults.rig import SHARD
-from tests.operations.helpers import is_ready
+from tests.operations.helpers import fleet, is_ready, job_of
 
 ROOM_BYTES = 2048 * MIB  # memory is used only for what is stored
 
@@ -111,7 +112,8 @@ def test_service_goes_on_when_the_leaders_disk_is_nearly_full(rig):
 
 def test_the_followers_disks_bound_a_backlog_and_new_rounds(rig):
     volumes = {name: Volume(rig, name) for name in "abc"}
-    followers = [volume for name, volume in volumes.items() if name != rig.leader()]
+    leader = rig.leader()
+    followers = [volume for name, volume in volumes.items() if name != leader]
     backlog = rig.client.job("backlog", handler="nobody", aggregate=th.Sum(), fanout=1, deadline=1)
     backlog.pause()
     for volume in followers:
@@ -140,7 +142,7 @@ def test_a_snapshot_that_does_not_fit_leaves_nothing_half_written(rig):
     assert alarmed(rig, "c") and not rig.snapshot("c").exists()
     volume.free()
     rig.settle()
-    assert rig.snapshot("c").exists()
+    rig.until(rig.snapshot("c").exists)
     rig.cluster.restart("c")
     rig.settle()
     rig.audit()
@@ -171,13 +173,19 @@ def test_when_all_disks_fill_nothing_is_confirmed_until_there_is_room(rig):
 
 @pytest.mark.parametrize("spares_leader", [False, True])
 def test_calls_name_the_cause_when_too_few_disks_take_writes(rig, spares_leader):
+    def stated_cause():
+        """A timeout gives only its last cause, and a node that the machine holds up states none."""
+        with rig.connect(timeout=2) as client, pytest.raises(TimeoutError) as error:
+            client.job(rig.job.name)
+        return "went silent" not in str(error.value) and str(error.value)
+
     volumes = {name: Volume(rig, name) for name in "abc"}
-    full = [name for name in "abc" if not spares_leader or name != rig.leader()]
+    spared = rig.leader() if spares_leader else None
+    full = [name for name in "abc" if name != spared]
     for name in full:
         volumes[name].fill()
     rig.until(lambda: sum(alarmed(rig, name, f"shard {SHARD}: cannot write the log") for name in full) >= 2)
-    with rig.connect(timeout=2) as client, pytest.raises(TimeoutError, match="disk"):
-        client.job(rig.job.name)
+    assert "disk" in rig.until(stated_cause)
     for name in full:
         volumes[name].free()
     rig.settle()
@@ -196,5 +204,33 @@ def test_disks_that_fill_at_once_confirm_nothing_that_is_not_synced(rig):
     for volume in volumes:
         volume.free()
     rig.cluster.start()
+    rig.settle()
+    rig.audit()
+
+
+async def one(task):
+    return 1
+
+
+@pytest.mark.parametrize("free_bytes", [270 * MIB, 100 * MIB])
+def test_the_job_that_filled_the_disks_stops_first_and_a_trim_ends_it(rig, free_bytes):
+    """With less than the reserve free, every job has stopped."""
+    volumes = [Volume(rig, name) for name in "abc"]
+    rig.stack.enter_context(fleet(rig.cluster.profile("worker"), 4, prefix="other", handler=one))
+    large = job_of(rig.client, "large", 1, deadline=20, keep_inputs=True)
+    list(large.map((number, os.urandom(1_000_000)) for number in range(250)))
+    time.sleep(2.5)  # for history to be written
+    for volume in volumes:
+        volume.leave(free_bytes)
+    if free_bytes < RESERVE_BYTES:
+        rig.until(lambda: "job trim" in rig.job.info().blocked)
+    else:
+        rig.until(lambda: "left for smaller jobs" in large.info().blocked)
+        rig.advance(10)
+    with pytest.raises(th.Overloaded, match="job trim"):
+        large.submit(0)
+    rig.command("job", "trim", "large", "--before-round", "241", "--yes")
+    rig.until(lambda: not large.info().blocked and not rig.job.info().blocked)
+    assert large.submit(0).result(30).status == "complete"
     rig.settle()
     rig.audit()

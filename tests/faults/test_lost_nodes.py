@@ -22,6 +22,7 @@ from tallyhouse.wire.frames import frame
 from tallyhouse.wire.transport.link import CLOSE, encode
 from tests.cli.test_admin import add, fleet, run, serving, wait_for_status
 from tests.faults.rig import until
+from tests.sim.system.clients import until_answered
 
 pytestmark = pytest.mark.slow
 
@@ -160,7 +161,8 @@ async def hide(cluster, job):
     """As a recovery does that loses its name."""
     mesh = Mesh(cluster.config("a"), "front")
     async with running(mesh.run()):
-        await mesh.call(CATALOG, Mark(name=job.name, job=job.id, event="gone"), patience=10)
+        async with asyncio.timeout(10):  # a new cluster's leader may change meanwhile
+            await until_answered(mesh.call, CATALOG, Mark(name=job.name, job=job.id, event="gone"))
 
 
 def test_a_job_that_the_catalog_has_yet_to_list_again_is_deleted(cluster):
@@ -173,11 +175,16 @@ def test_a_job_that_the_catalog_has_yet_to_list_again_is_deleted(cluster):
 
 
 def test_a_job_whose_name_was_taken_while_its_shard_was_away_is_kept_under_another(cluster):
+    def take_its_name():
+        """Within a second of any election, the catalog lists the old job again."""
+        asyncio.run(hide(cluster, old))
+        job = client.job("j", **JOB)
+        return job.id != old.id and job
+
     with th.connect() as client:
         old = client.job("j", **JOB)
         seal = old.submit(1).result(20)
-        asyncio.run(hide(cluster, old))
-        new = client.job("j", **JOB)
+        new = until(take_its_name)
         for name in "abc":
             cluster.kill(name)
         for name in "abc":

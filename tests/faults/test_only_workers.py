@@ -1,4 +1,4 @@
-"""A node that cannot reach its only worker does not take that for the worker's silence."""
+"""A worker that is cut from its node finds another within the default patience."""
 
 import asyncio
 import ctypes

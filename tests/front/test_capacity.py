@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from operator import itemgetter
 
 import pytest
 
@@ -29,6 +30,11 @@ pytestmark = pytest.mark.slow
 
 def figures(capacity):
     return capacity.workers, capacity.slots, capacity.free, capacity.waiting
+
+
+def known(read):
+    """A figure is unknown while a leader or a gateway is slow to answer."""
+    return until(lambda: None not in (found := read()) and found)
 
 
 def command(cluster, *words):
@@ -58,27 +64,31 @@ def test_a_full_pool_shows_its_waiting_seats_beside_an_idle_one(shared, client, 
     rounds = [job.submit("slow") for job in jobs for _ in range(5)]
 
     until(lambda: figures(client.capacity(handler=handler, tags=["a"])) == (3, 6, 0, 24))
-    assert figures(client.capacity(handler=handler, tags=["b"])) == (2, 10, 10, 0)
-    assert figures(client.capacity(handler=handler)) == (5, 16, 10, 24)
-    assert figures(client.capacity(handler="another")) == (0, 0, 0, 0)
-    assert until(lambda: (s := client.capacity(tags=["a"]).longest_wait) > 1 and s) < time.monotonic() - began
+    assert known(lambda: figures(client.capacity(handler=handler, tags=["b"]))) == (2, 10, 10, 0)
+    assert known(lambda: figures(client.capacity(handler=handler))) == (5, 16, 10, 24)
+    assert known(lambda: figures(client.capacity(handler="another"))) == (0, 0, 0, 0)
+    waited_s = until(lambda: (s := client.capacity(tags=["a"]).longest_wait or 0) > 1 and s)
+    assert waited_s < time.monotonic() - began
 
     async def ask():
         async with th.aio.connect(shared.profile("reader")) as other:
             return await other.capacity(handler=handler, tags=["a"])
 
-    assert figures(asyncio.run(ask())) == (3, 6, 0, 24)
-    api, expected = Api(shared, "reader"), {"workers": 3, "slots": 6, "free": 0, "waiting": 24}.items()
-    assert api("GET", "/v1/capacity", handler=handler, tags=["a"]).items() >= expected
-    printed = command(shared, "capacity", "--handler", handler, "--tag", "a", "--json")
-    assert json.loads(printed).items() >= expected
-    assert f"{handler} a 3 6 0 24" in " ".join(command(shared, "status").split())
-    assert scrape(api)["tallyhouse_pool_waiting_seats", ("handler", handler), ("tags", "a")] == 24
+    api, fields = Api(shared, "reader"), itemgetter("workers", "slots", "free", "waiting")
+    for read in (
+        lambda: figures(asyncio.run(ask())),
+        lambda: fields(api("GET", "/v1/capacity", handler=handler, tags=["a"])),
+        lambda: fields(json.loads(command(shared, "capacity", "--handler", handler, "--tag", "a", "--json"))),
+    ):
+        assert known(read) == (3, 6, 0, 24)
+    until(lambda: f"{handler} a 3 6 0 24" in " ".join(command(shared, "status").split()))
+    series = "tallyhouse_pool_waiting_seats", ("handler", handler), ("tags", "a")
+    assert known(lambda: [scrape(api).get(series)]) == [24]
 
     gate.set()
     assert [each.result(20).value for each in rounds] == [3] * 10
     until(lambda: figures(client.capacity(handler=handler)) == (5, 16, 16, 0))
-    assert client.capacity(handler=handler).longest_wait == 0
+    assert known(lambda: [client.capacity(handler=handler).longest_wait]) == [0]
 
 
 def test_a_map_with_no_workers_asks_for_some_and_a_paused_job_does_not(client, crew):
@@ -88,13 +98,13 @@ def test_a_map_with_no_workers_asks_for_some_and_a_paused_job_does_not(client, c
     job, seals = crew.job(th.Sum(), fanout=3, quorum=1), []
     driver = threading.Thread(target=lambda: seals.extend(job.map({"k": 0})), daemon=True)
     driver.start()
-    until(lambda: client.capacity(handler=crew.handler).longest_wait > 2)
-    assert figures(client.capacity(handler=crew.handler)) == (0, 0, 0, 3)
+    until(lambda: (client.capacity(handler=crew.handler).longest_wait or 0) > 2)
+    assert known(lambda: figures(client.capacity(handler=crew.handler))) == (0, 0, 0, 3)
     crew.hire(lambda task, _: 1, count=3)
     driver.join(20)
     assert len(seals) == 1
     crew.leave()
-    assert client.capacity(handler=crew.handler).waiting == 0  # the finished map wants none back
+    assert known(lambda: [client.capacity(handler=crew.handler).waiting]) == [0]  # the map wants none back
 
 
 def test_an_open_rounds_waiting_seats_count_under_their_own_tag(client, crew):
@@ -125,11 +135,8 @@ def test_a_panels_seats_wait_for_their_own_tags(client, crew):
     crew.hire(held_until(gate), count=1, slots=1, tags=["b"])
     until(lambda: waiting() == [2 * (4 - job.info().opened), 3])
     until(lambda: (job.progress().seats["fresh"], job.progress().seats["running"]) == (2, 1))
-    assert {pool.tags for pool in client.status().pools if pool.handler == crew.handler} == {
-        (),
-        ("a",),
-        ("b",),
-    }
+    pools = {(), ("a",), ("b",)}
+    until(lambda: {pool.tags for pool in client.status().pools if pool.handler == crew.handler} == pools)
     gate.set()
     driver.join(20)
     assert [seal.value for seal in seals] == [3] * 4
@@ -168,7 +175,7 @@ def test_the_latest_short_round_is_found_after_a_restart_too(shared, client, cre
         return 1
 
     crew.hire(answer, count=1, slots=64)
-    job = crew.job(th.Sum(), fanout=1)
+    job = crew.job(th.Sum(), fanout=1, deadline=30)
     with pytest.raises(th.NotFound):
         job.latest_short()
     list(job.map({str(number): number for number in range(1200)}, retry=False))

@@ -20,7 +20,7 @@ def why_unready(monkeypatch, name, alarm="", free_bytes=1 << 40):
         member = MemberStatus(role, "a", 1, True, list("abc"), 9, 9, "", "", 0.0)
         replicas[group, node] = ReplicaStatus(group=group, member=member)
     replicas[1, "c"].alarm = alarm
-    router = Mock(mesh=Mock(view=view, obstacles={}))
+    router = Mock(mesh=Mock(view=view, obstacles={}, links={}))
     router.mesh.config.name = name
     monkeypatch.setattr(status, "survey", AsyncMock(return_value=replicas))
     monkeypatch.setattr(status, "read_waiting", AsyncMock())

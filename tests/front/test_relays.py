@@ -10,7 +10,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.config.addresses import relay_endpoint
 from tests.front.test_capacity import command
-from tests.relay.test_processes import client, fleet, path, relay  # noqa: F401
+from tests.relay.test_processes import WORKERS, client, fleet, path, relay  # noqa: F401
 from tests.web.api import Api, until
 from tests.web.test_monitoring import scrape
 from tests.wire.test_sockets import Port
@@ -34,14 +34,13 @@ def test_a_relay_with_no_link_fails_its_health_check(cluster, relay):
 
 
 def test_status_counts_relayed_workers_and_names_a_relay_that_lags(cluster, client, relay, fleet):
-    live = until(lambda: (seen := client.status().live).count and seen.relayed == seen.count and seen)
-    assert live.relays == 1
-    assert f"Relayed workers: {live.count}, through 1 relay" in command(cluster, "status")
+    until(lambda: ((live := client.status().live).count, live.relayed, live.relays) == (WORKERS, WORKERS, 1))
+    until(lambda: f"Relayed workers: {WORKERS}, through 1 relay" in command(cluster, "status"))
     until(lambda: not client.status().live.lagging_relays)
     relay.freeze()
     until(lambda: client.status().live.lagging_relays == [socket.gethostname()])
     until(lambda: scrape(Api(cluster)).get(("tallyhouse_lagging_relays",)) == 1)
-    assert f"Lagging relays: {socket.gethostname()}" in command(cluster, "status")
+    until(lambda: f"Lagging relays: {socket.gethostname()}" in command(cluster, "status"))
 
 
 def test_a_bare_port_is_not_taken_for_a_path():

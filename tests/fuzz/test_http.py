@@ -11,7 +11,7 @@ from tallyhouse.web.bodies import BODY_ITEMS, BODY_NESTS
 from tallyhouse.web.exchange import BODY_BYTES
 from tests.fuzz.mutate import FLOATS, ODD, SCALE, TEXTS, altered, damaged, seeded
 from tests.fuzz.parsers import AGGREGATES, SAMPLES
-from tests.web.api import JOB, NO_BODY, ROUNDS, Api
+from tests.web.api import ANY_STATE, JOB, NO_BODY, ROUNDS, Api
 
 SPEC = {"handler": "nobody", "aggregate": {"type": "sum"}, "fanout": 2, "deadline": 0.02}
 JSON_ODD = [*ODD, 10**30, "\ud800", *to_json(SAMPLES), *to_json(FLOATS)]
@@ -53,7 +53,9 @@ def test_requests_made_from_the_description_get_replies_that_fit_it(victim):
     weights = [8 if "requestBody" in operation else 1 for *_, operation in operations]
     for method, path, operation in rng.choices(operations, weights, k=600 * SCALE):
         wanted = [
-            p for p in operation["parameters"] if p["required"] or (p["in"] == "query" and rng.random() < 0.2)
+            p
+            for p in operation["parameters"]
+            if p["in"] == "path" or (p["in"] == "query" and rng.random() < 0.2)
         ]
         arguments = {p["name"]: instance(rng, p["schema"], named) for p in wanted}
         arguments |= {"job": rng.choice("abc")} if "job" in arguments and rng.random() < 0.9 else {}
@@ -62,11 +64,13 @@ def test_requests_made_from_the_description_get_replies_that_fit_it(victim):
             name = rng.choice([name for name in arguments if name != "wait"] or ["id"])
             arguments[name] = rng.choice(ODD)
         body = NO_BODY
-        if "requestBody" in operation:
+        if path.endswith("/blobs"):
+            body = rng.randbytes(rng.randrange(100))
+        elif "requestBody" in operation:
             body = instance(rng, operation["requestBody"]["content"]["application/json"]["schema"], named)
             if (dice := rng.random()) < 0.5:
                 body = altered(rng, body, JSON_ODD) if dice < 0.4 else damaged(rng, json.dumps(body).encode())
-        status, answer = api.send(method, path, body, **arguments)
+        status, answer = api.send(method, path, body, ANY_STATE, **arguments)
         statuses[status] += 1
         if status == 200 and path.endswith("events"):
             answer.close()

@@ -23,7 +23,7 @@ from tests.fuzz.mutate import FLOATS, NUMBERS, ODD, SCALE, altered, damaged, see
 from tests.fuzz.parsers import AGGREGATES, SAMPLES, hello, row
 from tests.worker.scripted import pack
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.timed]
 
 BINARY_ODD = [*ODD, b"", b"\xc1", bytes(100), msgspec.msgpack.Ext(1, b"x")]
 

@@ -12,6 +12,7 @@ from tallyhouse.wire import bitmaps
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.frames import PROTOCOL
 from tallyhouse.wire.mesh import RESULT, FillSeats, Terms, Update, round_key
+from tallyhouse.wire.seat_times import DATED
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.worker import Hello
 from tallyhouse.worker import results
@@ -85,7 +86,10 @@ class Bench:
         return bitmaps.numbers(bitmaps.union(map(bitmaps.unpack, parts))).tolist()
 
     def graces_began(self, number):
-        return [each.since for each in self.rounds[number].absences]
+        dates = [each.since for each in self.rounds[number].absences]
+        return sorted(
+            {time + each.offset for each in dates for time in np.frombuffer(each.rows, DATED)["time"]}
+        )
 
     def fail_over(self, *numbers):
         """A new leader, with these rounds open."""

@@ -324,3 +324,29 @@ def test_names_are_told_ahead_a_few_at_a_time_and_again_with_their_first_results
     rows = np.zeros(1, RESULT)
     rows["connection"], rows["worker"] = 1, roster.worker[1]
     assert len(queue.introduce(rows, bench.now)[1]) == 1
+
+
+@pytest.mark.parametrize("comes_first", [False, True])
+@pytest.mark.parametrize(("hold_s", "running"), [(0, 14), (30, 15)])
+def test_a_new_leader_says_when_a_round_that_workers_bring_may_close(bench, comes_first, hold_s, running):
+    tasks, key, other = ask(bench, 1, 15, 30), round_key(1, 1), Bench(workers=0)
+    other.now, other.session = bench.now, (2, 1)
+
+    def move():
+        for slot, core in bench.workers.items():
+            other.join(slot, core)
+        other.run(0.3)
+
+    if comes_first:
+        move()
+    other.update(start=[key], needs=[NEED], holds=[(key, other.now + hold_s)])
+    if not comes_first:
+        move()
+    other.run(0.1)
+    assert len(other.seats(1, "running")) == 15
+    other.gateway.connections.close(first := next(iter(tasks)))
+    del other.workers[first]
+    other.run(0.15)
+    assert len(other.seats(1, "running")) == running
+    other.run(news.FAR_GATHERS * news.GATHER_S)
+    assert len(other.seats(1, "running")) == 14

@@ -44,6 +44,14 @@ def test_a_wave_is_believed_sooner_than_one_silence():
     assert fleet.run(2 * BEAT_S) == 70
 
 
+def test_a_short_pause_of_many_workers_is_not_a_wave():
+    fleet = Fleet(1000)  # so that a crowd's beats are due within the pause
+    fleet.run(60)
+    fleet.silent = 300
+    assert fleet.run(0.08) == 1000
+    assert fleet.run(0.06) < 1000
+
+
 def test_a_suspect_is_live_again_when_next_heard():
     fleet = Fleet(100)
     fleet.silent = 30

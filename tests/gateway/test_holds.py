@@ -14,6 +14,7 @@ from tallyhouse.gateway.seating.holds import Holds
 from tallyhouse.gateway.table import Table
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT
+from tallyhouse.wire.seat_times import DATED
 from tallyhouse.wire.worker import HELD
 
 
@@ -79,14 +80,18 @@ def test_holds_are_sorted_out_by_their_leases(case):
     runs = is_live | case.is_open & ~is_behind & is_spared
     unheard = case.is_open & ~runs & ~is_behind
     missed = case.is_open & is_behind & np.isfinite(of.missed_since[at])
-    running, *sets, awaited, has_unleased = _holds.sort_out(case.table, rows, case.some, spared, answered)
+    running, *sets, dated, awaited, has_unleased = _holds.sort_out(
+        case.table, rows, case.some, spared, answered
+    )
     assert awaited == leases[case.is_open & ~runs & ~is_answered].tobytes()
     assert running == bitmaps.pack(bitmaps.of_numbers(seats[runs]))
     assert list(map(unpacked, sets)) == [
         by_number(seats[reached], attempts[reached]),
         by_number(seats[unheard], attempts[unheard]),
-        by_number(seats[missed], of.missed_since[at][missed]),
     ]
+    assert np.frombuffer(dated, DATED).tolist() == list(
+        zip(seats[missed], of.missed_since[at][missed], strict=True)
+    )
     assert has_unleased == (not case.is_open.all())
     others = tuple(case.random.integers(0, case.size, 4).tolist())
     seated = of.was_able[list({*at[is_live].tolist(), *others})].sum()
@@ -95,14 +100,15 @@ def test_holds_are_sorted_out_by_their_leases(case):
 
 def test_a_worker_that_has_had_a_seat_keeps_one_hold(case):
     closings = {
-        lease: (case.of.given[connections_of(lease)] - 3.0, lease % 3) for lease in case.leases[::2].tolist()
+        lease: (case.of.given[connections_of(lease)] - 3.0, lease / 8, lease % 3)
+        for lease in case.leases[::2].tolist()
     }
-    here, closed, ended = {worker: worker + 100 for worker in range(1, 30, 2)}, defaultdict(int), {}
+    here, closed, ended = {worker: worker + 100 for worker in range(1, 30, 2)}, defaultdict(list), {}
     for row in np.flatnonzero(~case.is_open):
         worker, lease, seat, attempt, task = map(int, case.holds.take(row))
-        had_until, how = closings.get(lease, (-1, "forgotten"))
+        had_until, since, how = closings.get(lease, (-1, 0.5, "forgotten"))
         if lease:
-            closed[attempt, bool(task <= had_until), how] |= 1 << seat
+            closed[attempt, bool(task <= had_until), how].append((seat, since))
         if not lease or task <= had_until:
             ended[worker] = row
     finished = {
@@ -110,10 +116,10 @@ def test_a_worker_that_has_had_a_seat_keeps_one_hold(case):
     }
     kept = np.array(sorted([*np.flatnonzero(case.is_open), *finished.values()]), int)
     rows, sets, loose, ids = _holds.close(
-        case.table, case.holds.packed(), closings, (-1, "forgotten"), here, True
+        case.table, case.holds.packed(), closings, (-1, 0.5, "forgotten"), here, True
     )
     assert rows == case.holds._replace(leases=case.leases * case.is_open).take(kept).packed()
-    assert unpacked(sets) == closed
+    assert {kind: np.frombuffer(dated, DATED).tolist() for kind, dated in sets.items()} == closed
     assert list(loose) == [here[worker] for worker in ended if worker in here]
     assert np.frombuffer(ids, "i8").tolist() == [worker for worker in finished if worker in here]
 
@@ -129,6 +135,13 @@ def test_holders_of_some_seats_are_found_and_noted_as_stragglers(case):
     busy = np.where(is_theirs & (of.busy_until < 3), 0.5, of.busy_until)
     _holds.outlast(case.table, rows, case.some, 2.0, 3.0, 0.5)
     assert (of.straggling_until == straggling).all() and (of.busy_until == busy).all()
+
+
+def test_holders_are_named_and_their_last_frames_found(case):
+    named = case.holds.named(case.is_among & (case.holds.attempts == 1))
+    assert _holds.name(case.holds.packed(), 1, case.some) == named
+    frames = np.maximum(case.of.heard, case.of.reached_at)[case.at]
+    assert _holds.last_frame(case.table, case.leases.tobytes()) == frames.max(initial=-np.inf)
 
 
 def test_holds_are_joined_grouped_found_and_ended(case):

@@ -9,7 +9,7 @@ from tallyhouse.gateway.presence import _scans
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire.census import QUIET
-from tallyhouse.wire.mesh import RESULT, ROOM_DEPTHS
+from tallyhouse.wire.mesh import AWAY, RESULT, ROOM_DEPTHS
 from tallyhouse.wire.relay import BACKLOGGED, LIVE, READY
 from tests.gateway.test_holds import random_table
 
@@ -78,6 +78,17 @@ def test_a_supply_is_tallied(case):
     )
 
 
+def test_the_able_are_named_and_so_are_those_out_of_reach(case):
+    random, size, table, of = case
+    workers = random.random(size) < 0.9
+    of.worker[:] = random.integers(1, 1 << 63, size) * (random.random(size) < 0.9)
+    able = of.live & ~(of.leaving | of.unsure)
+    away = workers & (of.worker != 0) & ~(able | of.leaving & ~of.moving)
+    assert _scans.able_ids(table, workers) == of.worker[workers & able].tobytes()
+    rows = AWAY.iter_unpack(_scans.out_of_reach(table, workers))
+    assert list(rows) == list(zip(of.worker[away].tolist(), of.reached_at[away].tolist(), strict=True))
+
+
 def test_the_changes_in_censuses_add_up_to_their_rolls(case):
     random, size, *_ = case
     places, workers, rolls = np.zeros(size, "u1"), np.zeros(size, "u8"), [set(), set(), set()]
@@ -85,10 +96,10 @@ def test_the_changes_in_censuses_add_up_to_their_rolls(case):
         table, of = random_table(random, size)
         of.worker[:] = 1000 * random.integers(1, 3, size) + np.arange(size)
         silences, ages = 4 - of.heard, 5 - of.heard + of.heard_within
-        listed = (of.live | of.ready & ~of.is_relayed & (silences < 3)) & (ages < 7)
+        listed = (of.live | of.ready & ~of.is_relayed & (silences < 3) & (ages < 5)) & (ages < 7)
         prompt = listed & (silences <= 1 + of.is_relayed)
         direct, relayed, quiet, *kinds = _scans.call_rolls(
-            table, size, places, workers, 4.0, 5.0, (3, 7, 1, 2)
+            table, size, places, workers, 4.0, 5.0, (3, 5, 7, 1, 2)
         )
         masks = prompt & ~of.is_relayed, prompt & of.is_relayed, listed
         for roll, (joined, left, *age), mask in zip(rolls, (direct, relayed, kinds), masks, strict=True):

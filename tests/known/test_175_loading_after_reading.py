@@ -25,7 +25,7 @@ def test_a_command_that_loads_after_its_first_line_outlives_its_cancelled_task(g
     with script(profile, body, "slots=1") as process:
         gateway.accept()
         gateway.send(tasks(1, remaining_ms=20_000))
-        loading = int(process.stderr.readline())
+        loading = next(int(line) for line in process.stderr if line.strip().isdigit())
         gateway.send(outcomes(Code.CANCELLED, 1))
         eventually(lambda: gateway.frame()[1] == 1)
         loaded.touch()

@@ -12,8 +12,9 @@ from tests.promises.network import Network
 
 
 @pytest.mark.slow
-@known("one node must reach both the catalog and some shard to create a job")
+@known("one node must reach both the catalog and some shard to create a job", strict=False)
 def test_a_job_is_created_though_every_shard_is_across_the_split(tmp_path):
+    """The split shows it only if it comes before the catalog has moved the shard, which takes a second."""
     cluster, groups = LocalCluster(tmp_path, nodes=4, shards=1, gateways=1), [list("abc"), list("bcd")]
     cluster.config("a").founding(1).unlink()
     for config in map(cluster.config, cluster.names):

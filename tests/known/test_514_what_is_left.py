@@ -1,12 +1,8 @@
 from unittest.mock import Mock
 
-from msgspec.structs import replace
-
 from tallyhouse.aggregates.credentials import without_credentials
-from tallyhouse.node.old_view import trust_old_view
 from tallyhouse.replica.history.disks import RESERVE_BYTES, Disks
 from tests.known.symptom import known, shows
-from tests.node.test_saved_view import config, old, save_as_an_earlier_release, write_log  # noqa: F401
 from tests.seats.bench import Bench
 
 
@@ -23,11 +19,3 @@ def test_a_team_with_no_seals_opens_a_round_on_a_disk_that_others_have_filled():
 @known("a secret with no known shape or name is like any other text")
 def test_an_undeclared_secret_is_redacted():
     shows("hunter2" in without_credentials("the provider refused hunter2"))
-
-
-@known("a view from 0.2.0 names no cluster, so only the operator can vouch for it")
-def test_a_foreign_view_is_not_trusted(old):  # noqa: F811
-    write_log(old, old.cluster)
-    save_as_an_earlier_release(old, replace(old.view(), version=3, revoked=["theirs"]))
-    trust_old_view(old)
-    shows(old.requires_checksum and old.view().revoked == ["theirs"])

@@ -13,6 +13,6 @@ def test_a_backup_misses_no_seal_that_an_old_release_was_asked_to_expire():
         machine.apply(Entry(6, machine.clock, commands=[change]))
         assert machine.jobs[1].spec.keep == keep
     machine.jobs[1].sealed = 3
-    holes = Contents(None, {1: machine}, {1: bytearray([0, 0, 0, 1])}).holes
+    holes = Contents(None, {1: machine}, {1: [3]}).holes
     shows(holes == ["job 'job' lacks 2 of its 3 seals"])
     assert not holes

@@ -325,3 +325,10 @@ def test_after_an_outage_the_count_is_unknown_until_the_workers_have_dialled_aga
 def test_workers_that_died_in_an_outage_do_not_keep_the_count_unknown(replica, was_frozen):
     deserted = have_an_outage(replica, was_frozen)
     assert replica.run(1.6, deserted | {B: census([4])})[-1] == 1
+
+
+def test_after_a_restart_a_gateway_that_is_slow_to_start_hides_only_its_own_workers():
+    replica = Replica()
+    replica.count = LiveCount(0.0, has_restarted=True)
+    assert replica.run(3, {B: census([4])})[-1] == 1
+    assert replica.run(2, BOTH)[-1] == 4

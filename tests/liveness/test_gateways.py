@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tallyhouse.errors import Overloaded
 from tallyhouse.gateway import server
@@ -117,7 +118,7 @@ def pumped(monkeypatch, step_s, stall_s=0.0):
 
     gateway = object.__new__(server.Server)
     gateway.core, gateway._step, gateway._siblings = Bench().gateway, step, 1
-    gateway._sleep = rest
+    gateway._sleep, gateway.sockets = rest, SimpleNamespace(shake_hands=lambda: None)
     gateway.mesh = SimpleNamespace(links={(0, "a"): Link()}, stalls=SimpleNamespace(is_starved=True))
     gateway._census_at, gateway._census_links, gateway._wake = 0.0, set(), asyncio.Event()
     monkeypatch.setattr(server, "monotonic", lambda: now[0])
@@ -181,3 +182,33 @@ def test_a_worker_whose_frames_are_being_resent_still_counts_while_others_are_he
     frozen.intersection_update({1})
     assert min(counted.run(0.9)) == (WORKERS if late else WORKERS - 1)
     assert counted.run(0.5)[-1] == WORKERS - 1
+
+
+@pytest.mark.parametrize("phase", [0.0, 0.07, 0.13])
+def test_a_worker_that_falls_silent_on_a_starved_and_lossy_gateway_leaves_the_count_known(phase):
+    counted = Counted()
+    counted.run(phase)
+    bench, census = counted.bench, counted.bench.gateway.census
+    bench.gateway.census = lambda now: replace(census(now), is_starved=True)
+    counted.stall(0.38)  # so that its last frame may be that much older than it seems
+    counted.run(TICK_S)
+    bench.frozen.add(next(iter(bench.workers)))
+    counts = []
+    for _ in range(25):
+        bench.gateway.roster.detector.lossy_at = counted.now
+        counts += counted.run(0.1)
+    assert set(counts) == {WORKERS, WORKERS - 1} and counts[-1] == WORKERS - 1
+
+
+@pytest.mark.parametrize("phase", [0.0, 0.07, 0.13, 0.19])
+def test_a_worker_that_comes_straight_back_as_another_kind_counts_as_that(phase):
+    """As with another team's token. It has the same connection's number, so no roll changes."""
+    counted = Counted()
+    counted.run(phase)
+    bench, worker = counted.bench, counted.bench.workers[1]
+    worker.disconnect()
+    bench.gateway.connections.close(1)
+    worker.hello.tags = ["new"]
+    bench.join(1, worker)
+    counted.run(1)
+    assert [counted.read(CountLive(tags=tags)) for tags in (("new",), ())] == [1, WORKERS]

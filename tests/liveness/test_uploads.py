@@ -5,7 +5,7 @@ from collections import deque
 import pytest
 
 from tallyhouse.aggregates import Collect
-from tallyhouse.errors import ProtocolError
+from tallyhouse.errors import ProtocolError, Unavailable
 from tallyhouse.wire.frames import PACED_PROTOCOL, Splitter, frame
 from tallyhouse.wire.worker import READ, READ_BODY, TASKS, VALUES
 from tests.seats.bench import TICK_S, Bench
@@ -67,13 +67,43 @@ def test_a_worker_that_freezes_during_an_upload_is_soon_silent(rate, after_s, ba
     assert not uploader.run(1.6)[-1]
 
 
-@pytest.mark.parametrize("up_to", [1, PACED_PROTOCOL])
 @pytest.mark.parametrize(
-    ("rate", "back_s", "within_s"), [(MBIT, 0, 8.2), (MBIT, 0.3, 8.6), (100 * MBIT, 0.05, 0.4)]
+    ("up_to", "rate", "back_s", "within_s"),
+    [
+        (PACED_PROTOCOL, MBIT, 0, 8.2),
+        (PACED_PROTOCOL, MBIT, 0.3, 8.6),
+        (PACED_PROTOCOL, 100 * MBIT, 0.05, 0.4),
+        (1, 100 * MBIT, 0.05, 0.4),
+        (1, 12 * MBIT, 0, 0.8),
+    ],
 )
 def test_a_live_uploader_stays_live_and_fills_its_link(up_to, rate, back_s, within_s):
     uploader = Uploader(rate, back_s, up_to)
     assert all(uploader.run(within_s))
+    assert [seal.fresh for seal in uploader.bench.seals] == [1]
+
+
+@pytest.mark.parametrize("rate", [MBIT / 4, MBIT, 4 * MBIT])
+def test_an_unpaced_worker_that_freezes_during_an_upload_is_soon_silent(rate):
+    uploader = Uploader(rate, up_to=1)
+    uploader.run(0.1)
+    uploader.worker.freeze()
+    assert not uploader.run(1)[-1]
+
+
+def test_an_unpaced_worker_on_a_slow_link_is_told_the_cure_and_keeps_its_seat():
+    uploader = Uploader(MBIT, up_to=1)
+    uploader.run(1)
+    assert isinstance(error := uploader.worker.core.hangup, Unavailable)
+    assert "does not pace its bytes. Upgrade it" in str(error)
+    assert uploader.bench.labels() == {"unknown": 1}
+
+
+def test_one_stall_does_not_send_an_unpaced_worker_away():
+    uploader = Uploader(40 * MBIT, up_to=1)
+    uploader.run(0.05)
+    uploader.bench.run(0.9)
+    uploader.run(0.3)
     assert [seal.fresh for seal in uploader.bench.seals] == [1]
 
 

@@ -13,7 +13,7 @@ ROUNDS = 65_536
 
 
 @pytest.mark.slow
-@pytest.mark.timed
+@pytest.mark.timed(alone=True)  # a busy neighbour slows the search of a large heap
 def test_a_full_collection_does_not_outlast_the_wait_for_a_leader_with_many_open_rounds():
     gc.freeze()  # what other tests have left
     try:

@@ -5,9 +5,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+import tallyhouse as th
 from tallyhouse.config import tokens
 from tallyhouse.config.init import init_cluster, init_node
 from tallyhouse.config.node import load_node
+from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.errors import Unavailable
 from tallyhouse.model.view import NodeInfo
 from tallyhouse.node.local import LocalCluster
@@ -15,6 +17,7 @@ from tallyhouse.node.old_view import end_trial, judge_old_view, trust_old_view
 from tallyhouse.node.sweep import _departed, keep_sweeping
 from tallyhouse.node.watcher import give_up_lost_shards, spare_foreign_view
 from tallyhouse.storage.record import Format
+from tallyhouse.wire.api import IssueToken
 from tests.cli.test_admin import serving, wait_for_status
 from tests.operations.helpers import run
 from tests.worker.hosts import eventually
@@ -109,16 +112,17 @@ def test_the_catalogs_view_replaces_one_on_trial_unless_it_may_follow_from_it(ol
 
 
 @pytest.mark.parametrize("role", ["reader", "worker", "admin"])
-@pytest.mark.parametrize("confirm", [trust_old_view, lambda config: end_trial(config, config.view())])
-def test_no_client_is_served_by_a_view_on_trial(old, role, confirm):
+@pytest.mark.parametrize("start", [judge_old_view, trust_old_view])
+def test_no_client_is_served_by_a_view_on_trial(old, role, start):
     token = tokens.issue(old.secret, old.cluster, role, "maybe-revoked")
     write_log(old, old.cluster)
     save_as_an_earlier_release(old, view := replace(old.view(), version=3))
-    judge_old_view(old)
-    with pytest.raises(Unavailable, match="serves no client"):
-        old.authorize(token, view, role)
+    start(old)
+    for to_recover in False, True:  # it has no log of the catalog
+        with pytest.raises(Unavailable, match="serves no client"):
+            old.authorize(token, view, role, to_recover=to_recover)
     assert old.authorize(old.node_token, view, "node")
-    confirm(old)
+    end_trial(old, view)
     assert old.authorize(token, old.view(), role) and old.view() == view
 
 
@@ -151,6 +155,40 @@ def test_upgraded_nodes_end_with_their_own_catalogs_view(tmp_path, is_foreign):
         cluster.wait()
         wait_for_status(cluster, serving("abc"))
         assert ("another cluster's" in cluster.log("a").read_text()) == is_foreign
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_a_trusted_view_allows_only_a_recovery_and_never_a_revoked_token(tmp_path, is_foreign):
+    def connects(role):
+        with (
+            contextlib.suppress(TimeoutError),
+            th.connect(cluster.profile(role), node="a", timeout=1) as client,
+        ):
+            return client.jobs() == []
+
+    with LocalCluster(tmp_path, shards=1, gateways=1) as cluster:
+        config, admin, leaked = cluster.config("a"), cluster.profile("admin"), tmp_path / "leaked.toml"
+        with th.connect(admin) as client:
+            token = client.call(IssueToken(id="leaked", role="admin"), str)
+        write_profile(leaked, replace(load_profile(admin), token=token))
+        for id in "client", "leaked":
+            run("token", "revoke", id, "--profile", admin)
+        eventually(lambda: len(config.view().revoked) == 2, 20)
+        own = config.view()
+        for name in cluster.names:
+            cluster.kill(name)
+        (config.data / f"cluster-{config.cluster}").unlink()
+        save_as_an_earlier_release(config, replace(own, version=9, revoked=[]) if is_foreign else own)
+        trust_old_view(cluster.config("a"))
+        cluster.restart("a")
+        recover = "recover", "--accept-data-loss", "--profile"
+        eventually(lambda: "has been revoked" in run(*recover, leaked, status=1), 30)
+        assert not connects("client") and not connects("admin")
+        assert "Recovering groups 0, 1" in run(*recover, admin)
+        eventually(lambda: connects("admin"), 30)
+        with pytest.raises(th.Unauthorized, match="revoked"):
+            connects("client")
 
 
 def test_a_moved_cluster_keeps_the_view_without_which_it_could_not_find_its_catalog(old):

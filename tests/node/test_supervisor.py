@@ -27,7 +27,15 @@ from tests.sim.system.clients import until_answered
 
 pytestmark = pytest.mark.slow
 
-PROCESSES = {"supervisor", "watcher", "porter", "front", "gateway-0", "replica-0", "replica-1", "replica-2"}
+PROCESSES = {
+    "supervisor",
+    "watcher",
+    "porter",
+    "front",
+    "store",
+    "gateway-0",
+    *(f"replica-{n}" for n in range(3)),
+}
 
 
 def until(check, seconds=20):
@@ -83,7 +91,7 @@ def test_sigterm_stops_gateways_then_replicas_then_the_front(cluster):
     lines = [json.loads(line) for line in cluster.log("a").read_text().splitlines()]
     exits = [line for line in lines if line["process"] == "supervisor" and "status" in line]
     kinds = [line["message"].split()[0].partition("-")[0] for line in exits]
-    assert kinds == ["gateway", "replica", "replica", "replica", "porter", "front", "watcher"]
+    assert kinds == ["gateway", "replica", "replica", "replica", "porter", "front", "store", "watcher"]
     assert {line["status"] for line in exits} == {0} and {line["node"] for line in lines} == {"a"}
 
 

@@ -234,8 +234,8 @@ def test_every_flipped_byte_and_every_cut_is_refused(tmp_path):
                 list(file.read(path))
     assert "damaged" in run("restore", path, tmp_path / "new", *NODE, status=1)
     assert not list((tmp_path / "new").iterdir())
-    path.write_bytes(sound.replace(b"backup 1", b"backup 5", 1))
-    assert "format 5, and this release reads 4" in run("backup", "--check", path, status=1)
+    path.write_bytes(sound.replace(b"backup 1", b"backup 6", 1))
+    assert "format 6, and this release reads 5" in run("backup", "--check", path, status=1)
 
 
 def test_the_stored_sample_restores(tmp_path):

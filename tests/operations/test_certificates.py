@@ -85,6 +85,7 @@ def test_running_workers_outlive_a_change_of_ca_and_a_restart(tmp_path, monkeypa
             cluster.terminate(name)
             cluster.start()
         with th.connect(cluster.profile()) as client:
+            client.wait_for_workers(6, timeout=20)
             assert job_of(client, "j", 6, quorum=1, floor=1).submit(1).result(30).fresh == 6
         assert not any(worker.done() for worker in workers)
 

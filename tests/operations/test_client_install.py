@@ -89,7 +89,7 @@ def test_it_matches_the_whole_package_but_for_the_servers_libraries():
         assert CLIENT[key] == WHOLE[key]
     assert CLIENT["optional-dependencies"].items() <= WHOLE["optional-dependencies"].items()
     differing = {Requirement(each).name for each in {*WHOLE["dependencies"]} ^ {*CLIENT["dependencies"]}}
-    assert differing == {"aiohttp", "cryptography", "prometheus-client", "psutil"}
+    assert differing == {"aiohttp", "cryptography", "obstore", "prometheus-client", "psutil"}
 
 
 def test_workers_a_driver_and_their_commands_run(python, cluster, tmp_path):

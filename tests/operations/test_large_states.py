@@ -20,6 +20,7 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.backup import ExportInputs, ReadIndex
 from tests.operations.helpers import fleet, is_ready, job_of, restored, run
+from tests.operations.tenure import keeping_its_leader
 from tests.worker.hosts import eventually, serving
 
 WAIT_S = 60
@@ -90,15 +91,13 @@ def test_inputs_are_backed_up_in_small_pages_while_rounds_seal_and_more_come(clu
 
 
 @pytest.mark.slow
+@pytest.mark.timed
 @pytest.mark.timeout(300)
 def test_a_shard_at_its_limits_keeps_its_leader_and_is_backed_up(tmp_path):
     """Two jobs hold all the inputs that they may, and three rounds have nearly all the values."""
 
     async def vector(task):
         return np.random.default_rng(task.seat).random(250_000, np.float32)
-
-    def elections():
-        return sum(cluster.log(name).read_text().count("leading in term") for name in cluster.names)
 
     def snapshot_sizes():
         return [path.stat().st_size for path in cluster.dir.glob("*/data/group-1/snapshot")]
@@ -111,19 +110,16 @@ def test_a_shard_at_its_limits_keeps_its_leader_and_is_backed_up(tmp_path):
     ):
         client.wait_for_workers(66, timeout=WAIT_S)
         eventually(lambda: all(client.status().leaders), WAIT_S)
-        before = elections()
-        for name, number in itertools.product(["first", "second"], range(1, 67)):
-            job_of(client, name, 1, handler="later", deadline=3600).submit(large(number), key=str(number))
-        settings = {"aggregate": th.VectorMean(250_000), "close": "deadline", "keep_values": True}
-        vectors = job_of(client, "vectors", 66, deadline=20, **settings)
-        rounds = [vectors.submit(number) for number in range(3)]
-        eventually(lambda: len(sizes := snapshot_sizes()) == 3 and min(sizes) > 150e6, WAIT_S)
-        assert elections() == before
-        seals = [each.result(WAIT_S) for each in rounds]
-        assert [seal.fresh for seal in seals] == [66] * 3
-        assert elections() == before
-        run("backup", tmp_path / "backup", "--profile", cluster.profile("admin"), "--rate", 1000)
-        assert elections() == before
+        with keeping_its_leader(cluster, tmp_path):
+            for name, number in itertools.product(["first", "second"], range(1, 67)):
+                job_of(client, name, 1, handler="later", deadline=3600).submit(large(number), key=str(number))
+            settings = {"aggregate": th.VectorMean(250_000), "close": "deadline", "keep_values": True}
+            vectors = job_of(client, "vectors", 66, deadline=20, **settings)
+            rounds = [vectors.submit(number) for number in range(3)]
+            eventually(lambda: len(sizes := snapshot_sizes()) == 3 and min(sizes) > 150e6, WAIT_S)
+            seals = [each.result(WAIT_S) for each in rounds]
+            assert [seal.fresh for seal in seals] == [66] * 3
+            run("backup", tmp_path / "backup", "--profile", cluster.profile("admin"), "--rate", 1000)
 
         cluster.kill("c")
         shutil.rmtree(cluster.config("c").data)

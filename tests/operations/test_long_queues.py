@@ -55,10 +55,6 @@ def test_enqueue_hands_back_what_it_took_in_vain(cluster):
 
     with th.connect() as client:
         job, conflicts = job_of(client, "j", 1), []
-        with pytest.raises(th.Overloaded, match="Start its workers, or pause it first"):
-            job.enqueue(iter([("a", 1)]))
-        assert job.unsent() == [("a", 1)]
-        job.pause()
         with pytest.raises(th.Conflict, match="another input"):
             job.enqueue(iter([("a", 1), ("a", 2), (7, 3)]))
         assert job.unsent() == [("a", 2)]

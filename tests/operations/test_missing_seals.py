@@ -39,5 +39,5 @@ def test_in_an_old_job_with_a_keep_only_a_seal_after_a_recent_one_is_missed():
     machine = Bench(keep=86_400).shard.machine
     machine.clock, machine.jobs[1].sealed = 1e6, 5
     samples = {1: [(2, 1e6 - 86_000), (4, 1e6 - 100)]}
-    contents = Contents(None, {1: machine}, {1: bytearray([0, 0, 1, 0, 1, 0])}, samples)
+    contents = Contents(None, {1: machine}, {1: [2, 4]}, samples)
     assert contents.holes == ["job 'job' lacks 1 of its 5 seals"]

@@ -53,6 +53,6 @@ def test_running_programs_reach_a_node_that_has_an_earlier_ones_name(tmp_path):
             new.close()
             assert "an earlier g" in run("node", "add", root, f"g={new.address}", "--gateway-only")
             with running(sys.executable, "-m", "tallyhouse", "serve", root / "g"):
-                eventually(lambda: status_of(one)["live"]["nodes"].get("g"), 40)
+                eventually(lambda: status_of(one)["live"].get("nodes", {}).get("g"), 40)
                 one.kill(one.names[0])
                 assert driver.status().node == "g"

@@ -50,7 +50,8 @@ def release(cluster, name, change):
 
 def test_nodes_that_speak_different_protocols_say_so_and_the_others_go_on(cluster):
     cluster.terminate("c")
-    with release(cluster, "c", "from tallyhouse.wire import frames; frames.LINK_PROTOCOL += 1"):
+    later = "n.LINK_PROTOCOL = n.OLDEST_LINK_PROTOCOL = n.CLIENT_PROTOCOL = n.OLDEST_CLIENT_PROTOCOL = 99"
+    with release(cluster, "c", f"from tallyhouse.formats import numbers as n; {later}"):
         alarms = eventually(lambda: status_of(cluster, "--node", "a")["nodes"][2]["alarms"], 20)
         assert "incompatible versions" in alarms[0] and "upgrade the older one" in alarms[0]
         assert "incompatible versions" in cluster.log("a").read_text()
@@ -63,22 +64,22 @@ def test_nodes_that_speak_different_protocols_say_so_and_the_others_go_on(cluste
 
 
 @pytest.mark.parametrize(
-    "constant",
+    ("constant", "step"),
     [
-        "storage.record.VERSION",
-        "storage.history_file.VERSION",
-        "rounds.replicated.entry.FORMAT",
-        "catalog.commands.FORMAT",
+        ("storage.record.VERSION", 1),
+        ("storage.history_file.VERSION", 1),
+        ("rounds.replicated.entry.FORMAT", -1),
+        ("catalog.commands.FORMAT", -1),
     ],
 )
-def test_data_of_another_format_is_named_and_left_untouched(cluster, constant):
+def test_data_of_another_format_is_named_and_left_untouched(cluster, constant, step):
     with th.connect() as client:
         job = job_of(client, "j", 1, deadline=0.05, every=0.05, input=0)
         first = job.seal(1, timeout=10)
         job.seal(30, timeout=10)
         cluster.terminate("c")
         module, name = f"tallyhouse.{constant}".rsplit(".", 1)
-        with release(cluster, "c", f"import {module} as module; module.{name} += 1") as process:
+        with release(cluster, "c", f"import {module} as module; module.{name} += {step}") as process:
             line = next(line for line in map(json.loads, process.stderr) if line["level"] == "error")
             stored = getattr(importlib.import_module(module), name)
             assert f"format {stored}" in line["message"] and "Traceback" not in str(line)

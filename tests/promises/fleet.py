@@ -4,6 +4,7 @@ A task's input says how to behave. A result is written down before the cluster c
 """
 
 import asyncio
+import gc
 import hashlib
 import logging
 import os
@@ -154,5 +155,6 @@ async def _serve(profile, log, name, count, slots, relay):
 
 
 if __name__ == "__main__":
+    gc.disable()  # a collection silences all of these workers at once, and the record would not show why
     obey(_break_connections)
     asyncio.run(_serve(*sys.argv[1:]))

@@ -80,9 +80,20 @@ class Record:
 
     def starved(self, began, ended, by_s, of=None):
         """Whether the machine held some process up for this long, in that time, or one of workers."""
-        stalls = [span for what, *span in self.rows["stall"] if (what == "workers") == (of == "workers")]
-        spans = (min(last, ended) - max(first, began) for first, last in stalls)
-        return sum(span for span in spans if span > 0) >= by_s
+        if of == "workers":
+            return self._stalled_s({"workers"}, began, ended) >= by_s
+        waits = {"core", "disk", "host"}
+        stalled_s = self._stalled_s(waits, began, ended)
+        for first, last in self._stalls({"machine"}, began, ended):  # a wait may be the same pause
+            stalled_s += max(0, last - first - self._stalled_s(waits, first, last))
+        return stalled_s >= by_s
+
+    def _stalls(self, kinds, began, ended):
+        spans = ((max(a, began), min(b, ended)) for what, a, b in self.rows["stall"] if what in kinds)
+        return [(first, last) for first, last in spans if first < last]
+
+    def _stalled_s(self, kinds, began, ended):
+        return sum(last - first for first, last in self._stalls(kinds, began, ended))
 
     @cached_property
     def lives(self):

@@ -56,8 +56,15 @@ class Crew:
         asyncio.run(main())
 
 
+async def known_count(client):
+    """An unknown one, as just after a pause of the machine, lists nobody as benched."""
+    while (live := await client.call(CountLive(detail=True), Live)).count is None:
+        await asyncio.sleep(0.05)
+    return live
+
+
 async def benched(client):
-    return dict((await client.call(CountLive(detail=True), Live)).benched)
+    return dict((await known_count(client)).benched)
 
 
 @pytest.mark.parametrize("how", ["fail", "hang"])
@@ -70,7 +77,7 @@ def test_they_are_benched_within_ten_rounds_and_work_again_once_repaired(cluster
         assert crew.share_of_broken(range(11, 16)) < 0.1, str([crew.tasks[n, True] for n in range(1, 46)])
         listed = await benched(client)
         assert set(listed) == {f"w{number}" for number in range(BROKEN)} and all(listed.values())
-        assert (await client.live()).count == WORKERS
+        assert (await known_count(client)).count == WORKERS
         crew.how, limit = None, time.monotonic() + 60
         while await benched(client):
             assert time.monotonic() < limit

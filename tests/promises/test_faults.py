@@ -102,6 +102,12 @@ def test_a_time_without_a_majority_drops_no_slow_worker(tmp_path, fault):
     assert {seal.fresh for seal in record.seals.values()} == {30}
 
 
+def in_processes(workers, most=250):
+    """More would need most of a core, and their beats would come late."""
+    return [min(most, workers - taken) for taken in range(0, workers, most)]
+
+
+@pytest.mark.timed(alone=True)
 @pytest.mark.parametrize("scale", [10, lengthy(1)])
 def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
     def settle():
@@ -110,11 +116,13 @@ def test_a_wave_of_silence_then_nearly_all_then_a_new_fleet(tmp_path, scale):
 
     size, moments = 1000 // scale, []
     job = JOB | {"fanout": size, "every": 0.5, "deadline": 1}
-    with Trial(tmp_path, {"j": job}, [size * 3 // 10, size * 7 // 10 - 10, 10]) as trial:
-        for fleet in trial.fleets[:2]:
-            trial.signal(fleet, "freeze")
+    first, second = in_processes(size * 3 // 10), in_processes(size * 7 // 10 - 10)
+    with Trial(tmp_path, {"j": job}, [*first, *second, 10]) as trial:
+        for wave in trial.fleets[: len(first)], trial.fleets[len(first) : -1]:
+            for fleet in wave:
+                trial.signal(fleet, "freeze")
             settle()
-        trial.hire(size // 2, size // 2)
+        trial.hire(*in_processes(size // 2) * 2)
         settle()
         record = trial.finish()
     assert not report.broken(record)

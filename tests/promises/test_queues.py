@@ -63,6 +63,7 @@ PLANTS = {
 }
 
 
+@pytest.mark.timed
 def test_nothing_is_lost_or_comes_back_and_every_planted_fault_is_caught(tmp_path):
     with Trial(tmp_path, queue_jobs(), [10] * 4) as trial:
         time.sleep(8)

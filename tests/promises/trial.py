@@ -128,6 +128,7 @@ class Trial:
         relays=0,
         slots=SLOTS,
         pythons=(sys.executable,),
+        zones=None,
     ):
         """Processes of workers take the relays in turn, and likewise the `pythons`."""
         self._slots, self._pythons = slots, itertools.cycle(pythons)
@@ -137,7 +138,8 @@ class Trial:
             self.write = partial(write_line, enter(open(self.folder / "faults.log", "ab", buffering=0)))  # noqa: SIM115
             path = filter(None, [str(Path(__file__).parent / "stall"), os.environ.get("PYTHONPATH")])
             enter(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(path)))
-            self.cluster = LocalCluster(self.folder / "cluster", shards=shards, gateways=gateways)
+            layout = {"nodes": len(zones), "zones": zones} if zones else {}
+            self.cluster = LocalCluster(self.folder / "cluster", shards=shards, gateways=gateways, **layout)
             self._cleanup.callback(self.cluster.stop)
             self.network = enter(closing(Network(self.cluster))) if proxies else None
             self.cluster.start()
@@ -146,10 +148,10 @@ class Trial:
             relay = partial(Relay, self.cluster.profile("worker"), sockets, self.folder, write=self.write)
             self.relays = [enter(relay(f"relay-{n}")) for n in range(relays)]
             self._ways = itertools.cycle([relay.where for relay in self.relays] or [""])
+            self._starvation = enter(closing(Starvation(self.folder, self.write)))
             self.hire(*fleets)
             self.client.wait_for_workers(sum(fleets), timeout=HEAL_S)
             self._start_clients(jobs, probes)
-            self._starvation = enter(closing(Starvation(self.folder, self.write)))
             self.wait_until_healed("the start")
             self._cleanup = self._cleanup.pop_all()
 
@@ -205,11 +207,15 @@ class Trial:
 
     def wait_for_ports(self, node, listening):
         config, limit = self.cluster.config(node), monotonic() + HEAL_S
-        port, groups = config.listen(0)[1], len(config.settings.groups)
-        places = [(socket.AF_INET, (HOST, port + offset)) for offset in (0, 2, REPLICA_PORT)]
-        places += [(socket.AF_UNIX, channel_name((HOST, port + REPLICA_PORT), n)) for n in range(groups)]
-        for place in places:
-            while _listens(*place) != listening and monotonic() < limit:
+        port = config.listen(0)[1]
+        for offset in 0, 2, REPLICA_PORT:
+            while _listens(socket.AF_INET, (HOST, port + offset)) != listening and monotonic() < limit:
+                time.sleep(0.02)
+        for group in range(len(config.view().groups)):
+            channel = channel_name((HOST, port + REPLICA_PORT), group)
+            while _listens(socket.AF_UNIX, channel) != listening and monotonic() < limit:
+                if node not in config.view().groups[group]:  # as it may learn only now
+                    break
                 time.sleep(0.02)
 
     def wait_until_healed(self, after):

@@ -94,9 +94,10 @@ class Machine:
         self.relay.workers.closed(number, self.now)
         self._close(number)
 
-    def ask(self, number, seats, deadline=2, input=b"\x01", wait_s=0.05, start=0):
+    def ask(self, number, seats, deadline=2, input=b"\x01", wait_s=0.05, start=0, hold=0):
         """Open a round everywhere, with its seats on the active node. Returns each worker's task."""
-        key, times = round_key(1, number), [self.now + later for later in (start, deadline, 0, 60, deadline)]
+        key = round_key(1, number)
+        times = [self.now + later for later in (start, deadline, hold, 60, deadline)]
         terms = Terms(NEED, "job", None, input, *times)
         for node in self.nodes.values():
             wanted = bitmaps.every(seats if node is self.active else 0)

@@ -135,3 +135,13 @@ def test_one_bad_hello_in_a_crowd_costs_the_others_nothing(node):
     node.unread[first] = joins([1, 2]) + frame(wire.JOIN, wire.SERIAL.pack(3) + encode(bad), 3) + joins([4])
     assert members(node) == [3, 0, 0, 0]
     assert [hello.name for hello in node.gateway.roster.hellos.values()] == ["w1", "w2", "w4"]
+
+
+def test_waiting_crowds_are_greeted_before_the_sockets_are_read_within_the_same_budget(node):
+    for link in node.links:
+        node.unread[link] = joins(range(1, 11)) + STATE
+    assert members(node) == [10, 0, 0, 0]
+    node.gateway.greet_crowds(node.now)
+    assert [len(node.gateway.relays.members(link)) for link in node.links] == [10, 10, 0, 0]
+    assert members(node) == [10, 10, 0, 0]
+    assert members(node) == [10, 10, 10, 0]

@@ -43,6 +43,18 @@ def test_slow_refusals_are_final_too():
     assert links.refusal
 
 
+def test_a_refusal_of_a_token_that_has_since_been_replaced_is_not_final():
+    links = dial_for(0.7)
+    links.use_token("new")
+    for link in links.to_open:
+        links.fail(link, Unauthorized("no"), 0.8)
+    assert not links.refusal
+    for now in range(10, 30):
+        links.step(now)
+        links.fail(links.standby, Unauthorized("no"), now)
+    assert links.refusal
+
+
 @pytest.mark.parametrize(("is_heard", "dials_s"), [(True, (SETTLE_S, SETTLE_S + 0.02)), (False, (0, 0.32))])
 @pytest.mark.parametrize("lost", ["active", "standby"])
 def test_a_new_standby_waits_for_the_greetings_unless_the_active_link_is_overdue(lost, is_heard, dials_s):

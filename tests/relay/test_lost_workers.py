@@ -1,5 +1,8 @@
 """What a gateway makes of a relayed worker that is silent or dead."""
 
+import pytest
+
+from tallyhouse.gateway.presence.connections import LINK_MOVE_S
 from tallyhouse.gateway.seating.supply import count_supply
 from tallyhouse.wire.mesh import AWAY
 from tests.gateway.bench import NEED
@@ -38,3 +41,28 @@ def test_a_worker_that_dies_while_its_relay_is_being_moved_has_not_drained():
     machine.kill(1)
     machine.until(lambda: tasks[1].seat not in node.seats(1, "running"))
     assert tasks[1].seat in node.seats(1, "reached") and not node.seats(1, "drained")
+
+
+def test_a_silent_relay_is_not_picked_to_move(monkeypatch):
+    machine, moved = Machine(workers=1), []
+    gateway = machine.active.gateway
+    monkeypatch.setattr(gateway.connections, "move_relay", lambda link, *_: moved.append(link))
+    machine.frozen.add("relay")
+    machine.until(lambda: gateway.roster.unsure.any())
+    assert gateway.roster.live.any()
+    rebalancer = gateway.rebalancer
+    rebalancer._moves_per_s, rebalancer._lead = 100, 100
+    machine.run(0.5)
+    assert not moved
+
+
+@pytest.mark.parametrize("shut", ["", "the node is draining"])
+def test_a_relay_that_died_as_it_was_told_to_move_keeps_its_link_unless_the_gateway_is_closing(shut):
+    machine = Machine()
+    node = machine.active
+    [link] = node.links
+    machine.frozen.add("relay")
+    node.gateway.connections.move_relay(link, [], machine.now)
+    node.gateway.connections.shut = shut
+    machine.run(LINK_MOVE_S + 1)
+    assert (link in node.links) == (not shut)

@@ -77,6 +77,13 @@ def test_a_task_that_waited_for_its_links_turn_still_starts_on_time(machine, siz
     assert len(late_s) == 8 and min(late_s) >= -0.001 and max(late_s) < 3 * STEP_S
 
 
+def test_a_hold_leaves_its_results_the_time_to_wait_for_their_links_turn(machine):
+    """Or each round would seal a spacing after its hold, and so lengthen the next one's."""
+    wanted_at = machine.now + 1
+    [task] = machine.ask(2, 1, deadline=30, wait_s=0.3, hold=1).values()
+    assert task.starts + task.offer.hold_ms / 1000 == pytest.approx(wanted_at - SPACING_S, abs=3 * STEP_S)
+
+
 def test_a_worker_that_has_missed_two_beats_gets_only_the_seats_that_are_left(machine):
     machine.frozen.add(4)
     heard = machine.relay.workers._detector.heard

@@ -1,6 +1,6 @@
 """A queue on disk knows its keys by short hashes, which may be alike."""
 
-from tallyhouse.rounds.replicated.spooling import spool
+from tallyhouse.rounds.replicated.parts import spool
 from tests.replica.test_simulated_shard import REPLICA
 from tests.replica.test_spools import change, inputs_that_ran, paused_story, queue
 

@@ -159,7 +159,7 @@ def test_a_vote_comes_after_the_time_even_if_a_leader_was_just_heard(tmp_path, m
     voter, link = server.Server(config, 1), Mock()
     voter.mesh.links[1, "b"] = link
     voter.app.service.clock.heard(1, 5000.0, server.monotonic())
-    vote = Vote(1, identity=1, trial=True, request_term=1, candidate=2, granted=True, lost=False)
+    vote = Vote(1, identity=1, pre_vote=True, request_term=1, candidate=2, granted=True, lost=False)
     voter._send("b", vote)
     estimate, second = (call.args[0] for call in link.send.call_args_list)
     assert 5000 <= estimate.clock <= estimate.calendar < math.inf and second is vote

@@ -34,6 +34,31 @@ async def test_records_are_readable_at_once_and_after_a_replay(shard, _):
 
 
 @in_loop
+async def test_a_crowds_names_go_in_by_pieces_and_survive_a_close_between_two(shard, monkeypatch):
+    sizes, add_all = [], history_file.HistoryFile.add_all
+
+    def count(file, some):
+        sizes.append(len(some))
+        add_all(file, some)
+        if len(sizes) == 3:
+            raise OSError("for a moment")
+
+    monkeypatch.setattr(archive_module, "PIECE_PAUSE_S", 0)
+    monkeypatch.setattr(history_file.HistoryFile, "add_all", count)
+    names = [Record(seq, bytes(4) + b"n" + seq.to_bytes(8), b"w", math.inf) for seq in range(1, 4001)]
+    a = shard.start("a", names)
+    await shard.run_until(lambda: len(sizes) >= 3 and not (a._history.pending_bytes or a.alarm))
+    a.flush()  # so that no write is left on the disk's thread
+    assert max(sizes[:3]) == history.PIECE_RECORDS
+    a.add([Record(each.seq + 4000, each.key + b"2", b"w", math.inf) for each in names])
+    sizes[:] = [0] * 3
+    await shard.run_until(lambda: not a._history.pending_bytes)
+    assert max(sizes) <= history.CROWD_NAMES
+    shard.stop("a")
+    assert shard.start("a").whole and shard.rows("a") == 8000
+
+
+@in_loop
 async def test_scan_keeps_to_its_range_and_limits(shard, _):
     added = records(30, size=400_000)
     a = shard.start("a", added)

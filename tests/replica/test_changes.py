@@ -6,6 +6,7 @@ import pytest
 from msgspec.msgpack import decode
 
 from tallyhouse.errors import NotFound
+from tallyhouse.model.view import View
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.wire.calls import ChangeJob
@@ -23,6 +24,7 @@ def test_a_change_of_an_unknown_job_is_refused_without_being_logged(tmp_path):
         assert not decode(entry, type=Entry).commands
 
     config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock")
-    app = ShardApp(Mock(config=config, group=1, **{"mesh.view.groups": [["a"], ["a"]]}))
+    app = ShardApp(Mock(config=config, group=1, mesh=Mock(view=View(0, {}, [["a"], ["a"]]))))
     app.service.lead(1, monotonic())
+    app.service.apply(app.service.propose(monotonic()), monotonic())  # which gives a new shard its format
     asyncio.run(main())

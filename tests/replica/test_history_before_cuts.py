@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.msgpack import encode
 
+from tallyhouse.model.view import View
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import Entry
@@ -18,7 +19,7 @@ FORCED = 7 << 32
 
 def app_in(folder):
     config = Mock(data=folder, cluster="test", anchor=lambda group: folder / "clock")
-    return ShardApp(Mock(config=config, group=1, **{"mesh.view.groups": [["a"], ["a"]]}))
+    return ShardApp(Mock(config=config, group=1, mesh=Mock(view=View(0, {}, [["a"], ["a"]]))))
 
 
 def records_kept(folder, own_epoch, machine, its_epoch=7):

@@ -57,7 +57,7 @@ def test_each_key_has_one_round_and_every_replica_one_history_though_replicas_di
 @pytest.mark.parametrize("is_burdened", [False, True])
 def test_a_leader_that_stalls_is_replaced_unless_it_has_very_many_rounds_open(is_burdened):
     burden_s = starvation.burden_s(100_000 if is_burdened else 20_000)
-    with story_of(0) as story, patch("tallyhouse.replica.service.burden_s", lambda _: burden_s):
+    with story_of(0) as story, patch("tallyhouse.replica.service.burden_s", lambda *_: burden_s):
         send(story, batch(story, range(40)))
         leader = story.leader
         leader.pause(REPLICA, 0.35)

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 from tallyhouse.aggregates import Sum
 from tallyhouse.model.job import JobSpec
+from tallyhouse.model.view import View
 from tallyhouse.replica.shard import ShardApp
 from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadSeals, Seals
 
@@ -31,7 +32,8 @@ def test_a_reader_learns_of_a_close_whose_caller_gave_up(tmp_path):
         assert await asyncio.wait_for(reading, 1) == Seals([], True)
 
     config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock")
-    app = ShardApp(Mock(config=config, group=1, **{"mesh.view.groups": [["a"], ["a"]]}))
+    app = ShardApp(Mock(config=config, group=1, mesh=Mock(view=View(0, {}, [["a"], ["a"]]))))
     app.replica.host.confirmed_at = math.inf
     app.service.lead(1, monotonic())
+    app.service.apply(app.service.propose(monotonic()), monotonic())  # which gives a new shard its format
     asyncio.run(main())

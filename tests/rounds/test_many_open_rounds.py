@@ -71,7 +71,7 @@ def test_stopping_them_all_takes_several_entries_and_outlasts_a_snapshot_and_a_l
     bench.elect(2)
     bench.run(1)
     assert [seal.closed_by for seal in bench.seals] == ["cancelled"] * 400
-    assert not bench.shard.machine.jobs.stops and not bench.follower.is_astray
+    assert not bench.shard.machine.jobs.stops and not bench.follower.is_corrupt
 
 
 def test_a_cancel_of_some_keys_goes_straight_to_their_rounds(monkeypatch):

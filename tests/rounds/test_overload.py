@@ -259,6 +259,43 @@ def test_slow_commits_are_no_overload_if_the_log_catches_up_after_each(commits_s
     assert was_on == is_on
 
 
+@pytest.mark.parametrize("commits_s", [[0.5, 0.9, 0.7], [0.9], [0.002, 0.3, 0.6]])
+@pytest.mark.parametrize(
+    ("share", "is_starved", "is_on"), [(1, False, False), (0, False, True), (1, True, True)]
+)
+def test_commits_are_no_overload_while_syncs_explain_their_time(commits_s, share, is_starved, is_on):
+    kept = Surroundings(lambda name: False, is_starved=lambda: is_starved, hardware_s=lambda: share * took_s)
+    control, clock, was_on = Overload(kept, 0.0), 0.0, False
+    for took_s in [0.002] * 3 + commits_s * 10:
+        clock += took_s
+        control.lag.committed(took_s, clock)
+        control.follow(0.0, clock)
+        was_on |= control.is_on
+    assert was_on == is_on
+
+
+@pytest.mark.parametrize(("waited_s", "is_on"), [(0.9, False), (1.6, True)])
+def test_work_that_only_waits_for_a_slow_commit_is_no_overload(waited_s, is_on):
+    control = Overload(Surroundings(lambda name: False, hardware_s=lambda: 1.0), 0.0)
+    for entry in range(1, 20):
+        control.follow(waited_s, entry * 0.5, turn_s=waited_s)
+    assert control.is_on == is_on
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "gateways_s", "onset_s"),
+    [(2, 0, 0.5), (15, 0, 1), (45, 0, 3), (600, 0, 3), (45, 0.6, 0.5)],
+)
+def test_a_leaders_own_lag_may_last_in_proportion_to_its_shortest_deadline(deadline_s, gateways_s, onset_s):
+    control = Overload(Surroundings(lambda name: False), 0.0)
+    control.lag.suit(deadline_s)
+    for step in range(1, 200):
+        control.follow(gateways_s, step * STEP_S, turn_s=0.6)
+        if control.is_on:
+            break
+    assert onset_s <= step * STEP_S < onset_s + 0.2
+
+
 def test_a_disk_that_is_always_slow_sheds_nothing():
     control = Overload(Surroundings(lambda name: False), 0.0)
     for entry in range(1, 100):

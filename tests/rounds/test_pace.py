@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tallyhouse.rounds.leading.pace import MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
+from tallyhouse.rounds.leading.pace import FIRST_RESPITE_S, MISSES, PACE_S, RESPITE_S, STRAGGLER_S, Pacer
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.wire.mesh import TICK_S, round_key
 from tests.rounds.bench import Bench, spec_of
@@ -41,6 +41,21 @@ def test_ticks_stop_for_a_while_when_reports_keep_missing_them():
     assert pacer.tick is None
     pacer.proposed([1], pacer.next_entry + RESPITE_S)
     assert pacer.tick
+
+
+def test_ticks_are_soon_back_after_a_burst_and_ever_later_while_reports_go_on_missing_them():
+    pacer, clock, respites = pacer_of(5), 1.0, []
+    for calm_s in (0, 0, 0, 0, 0, 0, 0, 2 * RESPITE_S):
+        pacer.proposed([], clock := clock + calm_s)
+        pacer.proposed([1], clock)
+        while pacer.tick:
+            pacer.proposed([1], clock := pacer.next_entry)
+        stopped_at = clock
+        while not pacer.tick:
+            pacer.proposed([1], clock := pacer.next_entry)
+        respites.append(clock - stopped_at)
+    doubling = [min(FIRST_RESPITE_S * 2**count, RESPITE_S) for count in range(7)]
+    assert respites == pytest.approx([*doubling, FIRST_RESPITE_S], abs=1.01 * PACE_S)
 
 
 @pytest.mark.parametrize(("elapsed", "opens", "ticks"), [(20.0, 5, 2), (1.0, 5, 1), (20.0, 500, 1)])

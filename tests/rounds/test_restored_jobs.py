@@ -7,8 +7,8 @@ from tallyhouse import limits, values
 from tallyhouse.errors import JobClosed
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import put_back, rewound
-from tallyhouse.rounds.replicated.state import OTHER_VERSION_S, Job, Queued
+from tallyhouse.rounds.replicated.rewind import make_backlog, put_back, rewound
+from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.mesh import round_key
 from tests.rounds.bench import Bench, spec_of
 
@@ -31,7 +31,8 @@ def restored(opened, queued, *, paused=False, held=False, workers=10, version=No
         job = shard.machine.jobs[1] = decode(data, type=Job)
         put_back(job, {round_key(1, n): values.encode(n) for n in range(1, opened + queued + 1)})
         job.spec, job.state = bench.spec, "paused" if paused else "running"
-        job.awaits_workers, job.held = True, held
+        job.held = held
+        make_backlog(job)
         shard.machine.jobs.recount()
     bench.elect(2)
     bench.run(4)
@@ -75,33 +76,26 @@ def test_a_cancel_does_not_end_the_wait_for_workers():
 
 def test_workers_of_another_version_do_not_end_the_wait():
     bench, job = restored(0, 3, version="v1")
-    assert bench.shard.leader.fleet.eligible(job.spec) == 10
-    assert job.opened == 0 and "version 'v1'" in job.restored_wait
+    blocked = bench.shard.leader.why_blocked(job)
+    assert job.opened == 0 and "restored" in blocked and "'v1'" in blocked and "10 with no version" in blocked
 
 
-@pytest.mark.parametrize("way_out", ["a served input", "a cancel"])
+@pytest.mark.parametrize("way_out", [{"cancel": True}, {"spec": {"version": "*"}}], ids=["cancel", "update"])
 def test_a_version_that_is_gone_does_not_hold_a_job_for_ever(way_out):
     bench, job = restored(2, 1, version="v1")
     assert job.opened == 0
-    if way_out == "a cancel":
-        bench.change(cancel=True)
-    else:
-        submission = bench.submission(4, key="k4")
-        submission.call.version = None
-        bench.command(submission)
-        bench.run(OTHER_VERSION_S)
+    bench.change(**way_out)
     bench.run(1)
-    assert job.opened >= 2 and not job.restored_wait
+    assert job.opened >= 2 and not bench.shard.leader.why_blocked(job)
 
 
-def test_an_input_for_a_served_version_leaves_the_backlogs_workers_time_to_come():
+def test_a_later_input_for_a_served_version_does_not_end_the_wait():
     bench, job = restored(2, 1, version="v1")
-    bench.run(OTHER_VERSION_S)
     submission = bench.submission(4, key="k4")
     submission.call.version = None
     bench.command(submission)
-    bench.run(29)
-    assert job.opened == 0 and "version 'v1'" in job.restored_wait and "30 s" in job.restored_wait
+    bench.run(30 + job.spec.deadline + 2)
+    assert job.opened == 0 and not bench.seals
 
 
 def test_inputs_past_the_limits_leave_room_for_other_jobs_and_count_down_to_nothing():

@@ -16,7 +16,7 @@ from tallyhouse.rounds.replicated import _sheet, run_rules
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.values import BLOB, FLOAT, INT
 from tallyhouse.wire.mesh import RESULT, round_key
-from tallyhouse.wire.worker import ABSTAINED, ERROR
+from tallyhouse.wire.worker import ABSTAINED, ERROR, OVERSIZE_TEXTS
 
 JOBS = 1, 2, 2**32 - 1
 PASSED = {b"known"}
@@ -35,7 +35,8 @@ def judge(origin, blob):
 def native_round(terms, cells=None, others=None, accepted_runs=b"", sealed=False):
     contents = cells or bytes(terms.fanout * SEAT_OUTCOME.itemsize), dict(others or {}), accepted_runs
     bounds = terms.bounds or (math.nan, math.nan)
-    rules = *bounds, terms.late_room, terms.blob_room, terms.result_room, terms.growth, PASSED
+    rooms = terms.late_room, terms.blob_room, terms.result_room, terms.growth
+    rules = *bounds, terms.rounded_bounds, *rooms, PASSED, terms.seats_each
     return _sheet.RoundResults(contents, sealed, (terms.started, terms.deadline, terms.expires), rules)
 
 
@@ -55,7 +56,9 @@ class Twins:
         key, started = round_key(job, self.opened[job]), self.clock + choice([0, 0, 0.2])
         times = started, choice([0.5, 3.0]), started + choice([1, 30])
         rooms = choice([0, 2, 500]), choice([41, 400, 10**6]), choice([101, 10**6]), choice([0, 0, 8])
-        self.terms[key] = Terms(choice([1, 8, 9, 40, 700]), *times, choice(BOUNDS), *rooms)
+        terms = Terms(choice([1, 8, 9, 40, 700]), *times, choice(BOUNDS), *rooms)
+        rounded = (-2.5, -1.5, 10.1, 12.5)[key % 5 :] if terms.bounds else ()
+        self.terms[key] = terms._replace(rounded_bounds=rounded, seats_each=(1, 1, 2, 1, 5, 1, 3)[key % 7])
         self.plain[key], self.native[key] = run_rules.RoundResults(), native_round(self.terms[key])
 
     def seal(self, job):
@@ -95,6 +98,8 @@ class Twins:
             return place, kind, int.from_bytes(word, "little"), None
         kind = random.choice([BLOB] * 12 + [ERROR, ERROR, ABSTAINED, 0])
         blob = random.choice([b"known", b"", b"a", b"b", random.randbytes(random.choice([2, 20, 300]))])
+        if random.random() < 0.1:
+            blob = (random.choice(OVERSIZE_TEXTS) + b"1")[: random.choice([-2, -1, None])]
         return place, kind, 2**63, blob if kind and random.random() < 0.98 else None
 
     def report(self, results):
@@ -175,7 +180,7 @@ class Twins:
             assert native.accepted_runs == b"".join(map(run_rules.pack_run, plain.accepted_runs))
             assert native.ledger(number) == plain.ledger(number)
             counted = [told.worker for told in plain.seats.values() if run_rules.is_receipt(told.outcome)]
-            assert len(counted) == len(set(counted))
+            assert max(Counter(counted).values(), default=0) <= self.terms[key].seats_each
             assert not any(map(run_rules.is_receipt, plain.others.values()))
 
 

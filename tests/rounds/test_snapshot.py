@@ -87,16 +87,16 @@ def test_a_replica_that_numbers_its_records_otherwise_knows_until_it_has_the_lea
     bench = midway()
     bench.follower.restore(bench.follower.snapshot()(), bench.now)
     bench.submit()
-    assert not bench.follower.is_astray
+    assert not bench.follower.is_corrupt
     bench.follower.machine._store(b"only here", b"", 0.0)
     if not count_differs:
         bench.shard.machine._store(b"only there", b"", 0.0)
     with pytest.raises(AstrayError):
         bench.submit()
-    assert bench.follower.is_astray and not bench.shard.is_astray
+    assert bench.follower.is_corrupt and not bench.shard.is_corrupt
     bench.follower.restore(bench.shard.snapshot()(), bench.now)
     bench.submit()
-    assert not bench.follower.is_astray
+    assert not bench.follower.is_corrupt
 
 
 def test_a_newer_format_is_refused_by_name():

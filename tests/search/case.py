@@ -80,7 +80,10 @@ class Case(NamedTuple):
         slow_at = max([DEATH_S * bool(scene.death), *(strike.at for strike in self.strikes)]) + SLOW_S
         calm_at = max([slow_at, *(strike.at + FAULTS[strike.fault].lasts_s for strike in self.strikes)])
         if scene.death:
-            calm_at += max(0, default_patience_s(scene.deadline) - WAY_BACK_S) * self._may_die_unseen()
+            calm_at += (
+                max(0, default_patience_s(scene.deadline, is_only_chance=True) - WAY_BACK_S)
+                * self._may_die_unseen()
+            )
         scene.stage(world, slow_at)
         for strike in self.strikes:
             world.at(strike.at, partial(_strike, world, strike.fault))

@@ -10,6 +10,7 @@ from collections import Counter, deque
 from random import Random
 
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from tallyhouse import values
 from tallyhouse.aggregates import Sum
@@ -80,6 +81,8 @@ class Worker:
 class Node:
     """One gateway, and its links to the shards' leaders."""
 
+    is_busy = False  # see the fixture `busy_gateways`
+
     def __init__(self, bench, name):
         self.name = name
         self.gateway = Gateway(name, b"secret", lambda token: None, Random(name), size=256)
@@ -118,7 +121,10 @@ class Node:
                 worker.core.disconnect()
 
     def step(self, now):
+        """As its server does: when something has arrived, or at the time that it asked for."""
         gateway = self.gateway
+        if not (self.is_busy or self.unread or self.closed or self.updates or gateway.wake_at <= now):
+            return
         while self.updates:
             gateway.update(*self.updates.popleft(), now)
         gateway.receive(Spans.of(self.unread.items()), now)
@@ -154,9 +160,12 @@ class Bench:
         print(f"{self.now - 100:7.3f}  {text}")
 
     def job(self, job, shard=1, input=None, **fields):
-        """Unless a story names a patience, it is one grace at most, so a long deadline hides no mistake."""
+        """Unless a story names a patience, it is the shortest default and one grace at most.
+
+        So a long wait hides no mistake. A story that gives None has the job's own default.
+        """
         defaults = {"handler": "h", "aggregate": Sum(), "fanout": 3, "quorum": 1.0, "deadline": 10}
-        defaults["patience"] = grace_s(default_patience_s(fields.get("deadline", 10)))
+        defaults["patience"] = grace_s(default_patience_s(fields.get("deadline", 10), is_only_chance=False))
         spec, standing = JobSpec(**defaults | fields), None if input is None else values.encode(input)
         self._homes[job] = self.shards[shard]
         self._homes[job].leader.command(CreateJob(job=job, name=f"j{job}", spec=spec, input=standing), id)
@@ -187,6 +196,19 @@ class Bench:
             call = Submit(job=job, input=values.encode(input), request=request, key=key)
             self._homes[job].leader.command(CheckedSubmit(call, 1 << 30), id)
         self.run(0.1)
+
+    def enqueue(self, count, job=1, **fields):
+        """A backlog, with keys. It names no version unless it is given one."""
+        for _ in range(count):
+            number = next(self._requests)
+            call = Submit(job=job, input=values.encode(0), request=number.to_bytes(4), key=f"in-{number}")
+            call = replace(call, **{"is_backlog": True, "is_chosen": "version" not in fields} | fields)
+            self._homes[job].leader.command(CheckedSubmit(call, 1 << 30), id)
+        self.run(0.1)
+
+    def blocked(self, job=1):
+        shard = self._homes[job]
+        return shard.leader.why_blocked(shard.machine.jobs[job])
 
     def elect(self):
         """A new leader for each shard, which has only what a snapshot holds."""

@@ -1,14 +1,9 @@
 """A queue does not all start just because its workers are out of reach for a moment."""
 
-from itertools import pairwise
-
 import pytest
 
-from tallyhouse.rounds.leading.starting.arrears import Arrears
-from tallyhouse.rounds.replicated.entry import CheckedSubmit
-from tallyhouse.wire.calls import ChangeJob, Submit
+from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import Bench, counts
-from tests.seats.test_notes import change
 
 INPUTS = 40  # which take the fleet two deadlines
 
@@ -92,7 +87,7 @@ def end(bench, workers, gap_s=4):
 def test_a_restart_of_the_workers_spoils_no_backlog(stop, fields):
     bench, kind = Bench(fanout=1, deadline=8, **fields), {"version": "v1", "tags": ["t"]}
     workers = bench.hire("abc", work_s=0.3, slots=2, **kind)
-    bench.submit(200)
+    bench.enqueue(200)
     bench.run(0.5)
     stop(bench, workers)
     bench.hire("abc", work_s=0.3, slots=2, **kind)
@@ -108,7 +103,7 @@ def test_nor_does_one_that_its_leader_did_not_see(meanwhile):
 
     bench = Bench(fanout=1, deadline=8)
     workers = bench.hire("abc", work_s=0.3, slots=2)
-    bench.submit(200)
+    bench.enqueue(200)
     bench.run(0.5)
     turn(1, "paused")
     drain(bench, workers)
@@ -121,26 +116,17 @@ def test_nor_does_one_that_its_leader_did_not_see(meanwhile):
     assert [seal.status for seal in bench.seals] == ["complete"] * 200
 
 
-def test_a_long_queue_seals_short_once_its_workers_have_gone_for_good():
+def test_single_submits_seal_short_on_time_once_their_workers_have_gone_for_good():
     bench, workers = busy_fleet(200)
-    end(bench, workers, 3 + 3 + 6 + 0.5)
+    end(bench, workers, 3 + 6 + 0.5)
     assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 199
-
-
-def backlog_without_workers(**fields):
-    bench = Bench(fanout=1, deadline=8, **fields)
-    workers = bench.hire("abc", work_s=0.3, slots=2, version="v1", tags=["t"])
-    bench.submit(250)
-    bench.run(0.5)
-    drain(bench, workers)
-    return bench
 
 
 @pytest.mark.parametrize("fields", [{}, {"version": "v1"}, {"panel": {"t": 1}}, {"rate": 500}])
 def test_a_backlog_outlasts_a_slow_restart_of_its_workers(fields):
     bench, kind = Bench(fanout=1, deadline=8, **fields), {"version": "v1", "tags": ["t"]}
     workers = bench.hire("abc", work_s=0.3, slots=2, **kind)
-    bench.submit(250)
+    bench.enqueue(250)
     bench.run(0.5)
     end(bench, workers, 7)
     bench.hire("abc", work_s=0.3, slots=2, **kind)
@@ -149,80 +135,12 @@ def test_a_backlog_outlasts_a_slow_restart_of_its_workers(fields):
     assert not any(seal.status == "short" and seal.waiting for seal in bench.seals)
 
 
-def test_no_input_seals_later_for_having_waited_for_workers_that_never_came():
-    bench = backlog_without_workers()
-    bench.run(3)
-    bench.submit(50)
-    bench.run(3.1)
-    assert {seal.status for seal in bench.seals} == {"complete"}
-    bench.run(0.7)
-    assert len(bench.seals) == 250
-    bench.run(3.9)
-    assert len(bench.seals) == 250
-    bench.run(0.4)
-    assert len(bench.seals) == 300
-    assert all(one.started <= next_.started for one, next_ in pairwise(bench.seals[30:]))
-    assert all(8 <= seal.elapsed + 1e-6 < 8.2 for seal in bench.seals[30:])
-
-
-def test_nor_for_having_stood_aside_meanwhile(monkeypatch):
-    bench = backlog_without_workers()
-    with monkeypatch.context() as patch:
-        patch.setattr(Arrears, "holds", lambda *_: True)
-        bench.run(3)
-    bench.run(4)
-    assert len(bench.seals) == 250
-
-
-def test_such_inputs_start_at_their_rate():
-    bench = backlog_without_workers(rate=20)
-    bench.run(8 + 250 / 20 - 1.5)
-    assert len(bench.seals) == 250
-    assert all(next_.started - one.started > 0.99 for one, next_ in pairwise(bench.seals[30::20]))
-
-
-@pytest.mark.parametrize("meanwhile", ["a pause", "a worker", "an update"])
-def test_their_deadlines_run_only_while_they_could_have_started(meanwhile):
-    bench = backlog_without_workers()
-    if meanwhile == "a pause":
-        change(bench, 1, state="paused")
-    bench.run(3)
-    if meanwhile == "a worker":
-        drain(bench, bench.hire("a", work_s=0.3, version="v1"))
-    else:
-        change(bench, 2, state="running", spec={"priority": 1} if meanwhile == "an update" else {})
-    bench.run(6)
-    assert len(bench.seals) < 100
-    bench.run(3)
-    assert len(bench.seals) == 250
-
-
 def test_a_backlog_outlasts_the_rounds_that_lost_their_workers():
     bench = Bench(fanout=1, deadline=8)
     workers = bench.hire("abc", slots=4)
-    bench.submit(250)
+    bench.enqueue(250)
     bench.run(6)
     end(bench, workers, 7)
     bench.hire("abc", work_s=0.3, slots=2)
     bench.run(14)
     assert sum(seal.status == "complete" for seal in bench.seals) == 250 - 12
-
-
-def submit_for(bench, versions):
-    for number, version in enumerate(versions):
-        call = Submit(job=1, input=b"\0", request=b"r", key=str(number), version=version)
-        bench.shards[1].leader.command(CheckedSubmit(call, 1 << 30), id)
-    bench.run(0.5)
-
-
-@pytest.mark.parametrize("has_input", [False, True])
-def test_another_versions_worker_starts_a_backlog_only_for_an_input_of_its_own(has_input):
-    bench = Bench(fanout=1, deadline=8)
-    workers = bench.hire("abc", work_s=0.3, slots=2, version="v1")
-    [other] = bench.hire("a", work_s=0.3, version="v2")
-    submit_for(bench, ["v1"] * 125 + ["v2"] * has_input + ["v1"] * 125)
-    end(bench, workers, 7)
-    assert len(other.tasks) == has_input
-    bench.hire("abc", work_s=0.3, slots=2, version="v1")
-    bench.run(14)
-    assert has_input or [seal.status for seal in bench.seals] == ["complete"] * 250

@@ -52,6 +52,7 @@ def test_a_burst_of_wide_panels_opens_over_several_steps(monkeypatch):
     assert bench.longest_step_s < 2 * LONGEST_STEP_S
 
 
+@pytest.mark.usefixtures("busy_gateways")
 def test_a_gateway_counts_a_wide_panel_less_often_than_other_needs(monkeypatch):
     bench, counted, count_supply = Bench(), [], supply.count_supply
     bench.hire("abc", tags=TAGS)
@@ -172,4 +173,4 @@ def test_a_new_worker_is_counted_at_once_beside_many_narrow_panels(monkeypatch):
     for count in range(1, 5):
         bench.hire("a")
         bench.run(0.3)
-        assert shard.leader.fleet.eligible(shard.machine.jobs[1].spec) == count
+        assert max(shard.leader.fleet.live_by_version(shard.machine.jobs[1].spec).values()) == count

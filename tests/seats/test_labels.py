@@ -14,13 +14,22 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Queued, Round, SeatLog
 from tallyhouse.wire import bitmaps
-from tallyhouse.wire.mesh import Absence, Progress, Report, RoundSeats
+from tallyhouse.wire.mesh import Absence, Dates, Progress, Report, RoundSeats
+from tallyhouse.wire.seat_times import DATED
 from tests.rounds.bench import spec_of
 
 FANOUT = 12
 ALL = bitmaps.every(FANOUT)
 seats = st.integers(0, ALL)
-evidence = st.builds(Evidence, st.just(ALL), *[seats] * 9, st.integers(0, 14), st.integers(-2, 14), seats)
+evidence = st.builds(
+    Evidence,
+    st.just(ALL),
+    *[seats] * 9,
+    st.integers(0, 14),
+    st.integers(-2, 14),
+    seats,
+    barred=st.just(0) | seats,
+)
 evidence = evidence.map(lambda each: each._replace(taken=each.taken & each.offered))
 quick = settings(max_examples=300, derandomize=True, deadline=None)
 
@@ -39,7 +48,8 @@ def test_a_seat_leaves_the_base_only_on_evidence(evidence):
     assert not (labels.silent | labels.unoffered) & (evidence.running | evidence.doubted | evidence.failed)
     assert not labels.silent & ~evidence.offered and not labels.failed & ~evidence.failed
     assert labels.waiting.bit_count() <= evidence.candidates
-    assert not labels.unoffered or labels.waiting.bit_count() == evidence.candidates
+    assert not labels.unoffered & ~evidence.barred or labels.waiting.bit_count() == evidence.candidates
+    assert not labels.waiting & evidence.barred
 
 
 @quick
@@ -62,6 +72,9 @@ def random_log(random):
     return SeatLog(numbers=list(map(bitmaps.pack, numbers)), retries=[bitmaps.pack(retried)])
 
 
+AT_TEN = Dates(np.array([(seat, 10.0) for seat in range(FANOUT)], DATED).tobytes())
+
+
 def random_states(random):
     """What one gateway says of a round in turn. What it knows of each attempt only grows."""
     attempts, zone = [[0] * 4 for _ in range(3)], random.choice("xy")
@@ -76,7 +89,7 @@ def random_states(random):
             running=bitmaps.pack(few(random) & sent),
             zones={zone: bitmaps.pack(sent)},
             progress=[Progress(number, *map(bitmaps.pack, sets)) for number, sets in enumerate(attempts)],
-            absences=[Absence(10.0, random.random() < 0.5, bitmaps.pack(few(random) & sent))],
+            absences=[Absence(AT_TEN, random.random() < 0.5, bitmaps.pack(few(random) & sent))],
         )
 
 

@@ -6,7 +6,6 @@ import pytest
 
 from tallyhouse import Lead, Vote
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
-from tallyhouse.rounds.leading.starting.restarts import RESTART_ROUNDS
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import TICK_S, Bench
 
@@ -110,12 +109,12 @@ def test_a_late_paid_judge_passes_the_budget_by_no_more_than_its_slots(free_slot
     assert [seal.status for seal in bench.seals] == ["complete"] * len(paid.tasks)
 
 
-def test_a_paid_judge_that_starts_a_little_late_finds_few_rounds_begun():
+def test_a_paid_judge_that_starts_late_finds_no_round_of_a_backlog_begun():
     bench = Bench(fanout=2, panel={"rules": 1, "llm": 1}, deadline=5, budget={"usd": 1000})
     [free] = bench.hire("a", work_s=0, tags=["rules"])
-    bench.submit(100)
+    bench.enqueue(100)
     bench.run(1)
-    assert len(free.tasks) == RESTART_ROUNDS
+    assert not free.tasks
     bench.hire("b", work_s=0.2, slots=4, tags=["llm"])
     bench.run(7)
     assert [seal.status for seal in bench.seals] == ["complete"] * 100

@@ -46,8 +46,8 @@ def test_an_input_passes_a_moving_backlog_for_the_workers_of_another_version():
     bench.job(2, fanout=2)
     bench.hire("abc", work_s=0.2, version="1", slots=1)
     bench.hire("ab", work_s=0, version="2")
-    bench.submit(50)
-    bench.submit(job=2)
+    bench.enqueue(50, version="1")
+    bench.enqueue(1, job=2, version="2")
     bench.run(0.1)
     assert seals_of(bench, 2) == [{"fresh": 2}]
 

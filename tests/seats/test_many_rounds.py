@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.gateway.seating.descriptions import WAKING_COST
 from tallyhouse.gateway.seating.dispatch import STACK
 from tallyhouse.gateway.session import REPORT_ROUNDS
 from tallyhouse.rounds.leading.looks import Looks
@@ -98,7 +99,7 @@ def test_a_gateway_describes_few_rounds_while_its_leader_is_busy_and_all_of_them
     bench.run(TICK_S)
     bench.run(0.1, leaders=False)
     described = sum(1 + len(each.alike) for _, report in bench.nodes["a"].reports for each in report.rounds)
-    assert REPORT_ROUNDS <= described < REPORT_ROUNDS + STACK
+    assert REPORT_ROUNDS / WAKING_COST <= described < REPORT_ROUNDS / WAKING_COST + STACK
     bench.run(0.1)
     assert bench.labels(4 * REPORT_ROUNDS) == {"running": 2, "unknown": 1}
 

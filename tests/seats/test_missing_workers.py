@@ -170,3 +170,16 @@ def test_a_failed_seat_that_the_floor_needs_awaits_a_missing_worker(monkeypatch,
     spare.connect("c")
     bench.run(1)
     assert outcome(bench) == [{"fresh": 1}]
+
+
+def test_no_seat_awaits_a_worker_that_has_just_drained_with_a_task_in_hand():
+    bench, worker = fleet(patience=30)
+    bench.job(2, deadline=60)
+    worker.work_s = None
+    bench.submit(job=2)
+    worker.core.drain(bench.now)
+    bench.run(0.1)
+    worker.hang_up()
+    bench.submit()
+    bench.run(0.2)
+    assert [counts(seal) for seal in bench.seals if seal.job_id == 1] == [THIN]

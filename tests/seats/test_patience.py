@@ -50,7 +50,18 @@ def end_behind_a_relay(worker):
     ("deadline", "patience"), [(2, 0.2), (4, 2), (5, 3), (12, 3), (60, 15), (240, 60), (86_400, 60)]
 )
 def test_the_default_patience_follows_the_deadline(deadline, patience):
-    assert spec(deadline=deadline).patience_s == pytest.approx(patience)
+    def of(**fields):
+        job = spec(deadline=deadline, **fields)
+        return job.patience_s, job.standing_patience_s
+
+    only_chance = max(3, patience)
+    assert of(every=3600, late="carry") == pytest.approx((patience, patience))
+    assert of(every=3600) == pytest.approx((only_chance, patience))
+    for fields in {}, {"late": "carry"}, {"every": 3600, "late": "refuse"}:
+        assert of(**fields) == (only_chance, only_chance)
+    for no_room in {"late_share": 0}, {"late_window": 0}, {"late_window": 2.9}:
+        assert of(every=3600, late="carry", **no_room) == (only_chance, only_chance)
+    assert of(patience=0.1) == (0.1, 0.1)
 
 
 @pytest.mark.parametrize("patience", [-1, float("nan"), float("inf")])
@@ -59,7 +70,9 @@ def test_a_patience_that_is_no_time_is_refused(patience):
         spec(deadline=10, patience=patience)
 
 
-@pytest.mark.parametrize(("deadline", "patience", "seconds"), [(4, None, 2), (60, None, 15), (10, 6, 6)])
+@pytest.mark.parametrize(
+    ("deadline", "patience", "seconds"), [(4, None, 3), (4, 2, 2), (60, None, 15), (10, 6, 6)]
+)
 @pytest.mark.parametrize("fault", ["freeze", "gateway", "election"])
 def test_a_worker_is_awaited_for_the_patience_whatever_the_cause(deadline, patience, seconds, fault):
     bench, slow = at_work(deadline, patience)
@@ -190,6 +203,18 @@ def test_the_patience_stands_still_while_the_whole_cluster_does():
     slow.connect("b")
     bench.run(0.3)
     assert_it_counts_the_slow_worker(bench, slow)
+
+
+def test_the_patience_stands_still_while_the_leader_has_no_gateway():
+    bench, slow = at_work()
+    slow.freeze()
+    bench.run(2)
+    for name in "abc":
+        bench.nodes[name].kill()
+    bench.run(20)
+    for name in "abc":
+        bench.restart(name)
+    assert_awaited_for(bench, 13)
 
 
 @pytest.mark.parametrize("is_deaf", [False, True])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tallyhouse.rounds.leading import open_rounds, quiet
 from tallyhouse.rounds.leading.seating import seat_table
+from tallyhouse.rounds.leading.seating.small_deals import COSTLY_BYTES
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import FAIL, Bench
@@ -127,6 +128,16 @@ def test_a_small_round_with_time_to_wait_goes_to_one_gateway(deadline, gateways)
         bench.submit(2)
     assert len(bench.inputs_sent) == 80 * gateways
     assert all(sum(len(each.tasks) for each in workers if each.node.name == node) > 30 for node in "abc")
+
+
+@pytest.mark.parametrize(("size", "is_once"), [(COSTLY_BYTES, True), (COSTLY_BYTES // 2, False)])
+def test_a_large_input_is_sent_once_though_no_gateway_has_workers_to_spare(size, is_once):
+    bench = Bench(deadline=60)
+    workers = bench.hire("abc" * 4, slots=32)
+    for _ in range(30):
+        bench.submit(input=bytes(size))
+    assert (len(bench.inputs_sent) == 30) == is_once
+    assert all(each.tasks for each in workers) and sum(len(each.tasks) for each in workers) == 90
 
 
 @pytest.mark.parametrize("story", STORIES)

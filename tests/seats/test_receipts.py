@@ -45,9 +45,19 @@ def test_it_runs_a_round_that_a_forced_recovery_may_have_lost():
 
     receipts = Receipts()
     receipts.add(due_at(60), now=1)
-    assert not receipts.cover(due_at(60), now=2)
+    assert not receipts.count(due_at(60), now=2)
     receipts.moved_at = 2
-    assert receipts.cover(due_at(60), now=2)
-    assert not receipts.cover(due_at(62), now=2)
+    assert receipts.count(due_at(60), now=2)
+    assert not receipts.count(due_at(62), now=2)
     receipts.moved_at = 12
-    assert not receipts.cover(due_at(60), now=12)
+    assert not receipts.count(due_at(60), now=12)
+
+
+def test_it_runs_another_input_that_a_quick_restore_gave_the_same_number_and_deadline():
+    lost, new = (
+        Task(bytes(22), Offer("j", "h", None, data, 0, 60_000, 0, 0, 0), 0.0) for data in (b"1", b"2")
+    )
+    receipts = Receipts()
+    receipts.add(lost, now=1)
+    receipts.moved_at = 2
+    assert (receipts.count(lost, now=2), receipts.count(new, now=2)) == (1, 0)

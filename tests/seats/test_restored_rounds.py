@@ -16,7 +16,7 @@ ROUND_KEEPS = "key asked"  # as its place in the queue
 ROUND_MARKS = "spec version stopped_with"  # on its saved states, or by a withdrawal
 ROUND_REMAKES = """question started eligible skipped sealed errors seats stood_still pages shelved_bytes
     held_s is_reviewed has_twin place is_whole trail most_seats opening"""
-JOB_REWINDS = "queue labels opened retired had_opened early_count retired_place"
+JOB_REWINDS = "queue labels opened retired had_opened early_count retired_place trims"
 JOB_FORGETS = "serials stamps"  # of the old cluster's clients
 
 

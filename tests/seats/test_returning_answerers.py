@@ -1,6 +1,10 @@
 """A worker that has its receipt, and moves to where that round's seats wait, does not run the task again."""
 
-from tests.seats.bench import Bench
+import pytest
+
+from tallyhouse.rounds.leading.seating import offers
+from tallyhouse.wire.mesh import round_key
+from tests.seats.bench import FAIL, Bench
 
 
 def tasks_of_a_mover(deadline):
@@ -49,3 +53,33 @@ def test_a_worker_that_has_not_answered_takes_such_a_seat_promptly():
         mover.connect("b")
         bench.run(within_s)
         assert len(mover.tasks) == 2
+
+
+@pytest.mark.parametrize(("spare", "is_told"), [(10, True), (220, False)])
+def test_a_wide_round_with_workers_to_spare_looks_returners_up_only_when_it_deals(
+    monkeypatch, spare, is_told
+):
+    monkeypatch.setattr(offers, "WIDE_SEATS", 70)
+    bench = Bench(fanout=70, deadline=60)
+    workers = bench.hire("a" * 70)
+    bench.submit()
+    bench.run(0.5)
+    bench.hire("b" * spare)
+    mover, failing = workers[:2]
+    mover.answer()
+    bench.run(0.1)
+    mover.hang_up()
+    mover.connect("c")
+    bench.run(0.1)
+    leader, key = bench.shards[1].leader, round_key(1, 1)
+    open_round, serial = leader.rounds[key], leader.rounds[key].returners_seen
+    open_round.seats.deal(leader.sessions[0, "b"].number, 1 << failing.tasks[-1].seat)  # it is on its way
+    failing.hang_up()
+    bench.run(0.1)
+    leader.rounds.touch([key])
+    bench.run(0.05)
+    assert (open_round.returners_seen > serial) == is_told
+    workers[2].value = FAIL
+    workers[2].answer()
+    bench.run(0.1)
+    assert open_round.returners_seen > serial

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.rounds.leading.starting.admission import Admission
 from tests.seats.bench import Bench, counts
 from tests.seats.test_lines import seals_of
 from tests.seats.test_slots import tasks_by_job
@@ -43,6 +44,7 @@ def tasks_given_to_a_backlog_of_each_priority(place, fanout, slots, work_s, dead
 
 @places
 @pytest.mark.parametrize("shape", [(4, 1, 1, 10), (4, 1, 1, 2.5), (10, 2, 1, 10), (3, 8, 0.2, 5)])
+@pytest.mark.usefixtures("busy_gateways")
 def test_a_higher_priority_gets_nearly_all_slots(place, shape):
     given = tasks_given_to_a_backlog_of_each_priority(place, *shape)
     assert given["j2"] > 0.9 * given.total()
@@ -156,3 +158,20 @@ def test_a_lower_priority_never_waits_a_second_beside_idle_slots(place):
     bench.submit(job=1)
     bench.run(0.9)
     assert all(worker.core.running for worker in workers)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("weight", [1, 3])
+def test_rival_lines_with_many_slots_open_in_bulk_and_keep_to_their_weights(weight, monkeypatch):
+    bench = Bench(fanout=1, weight=weight, deadline=10)
+    bench.job(2, fanout=1, deadline=10, needs=("gpu",))
+    workers = hire_twelve(bench, 0.3, 64)
+    for job in 1, 2:
+        bench.submit(9000, job=job)
+    bench.run(1)
+    singly, usual = [], Admission._open
+    monkeypatch.setattr(Admission, "_open", lambda *given: singly.append(usual(*given)) or singly[-1])
+    given = given_in(3, bench, workers)
+    assert given["j1"] / given["j2"] == pytest.approx(weight, rel=0.1)
+    assert given.total() > 0.8 * 12 * 64 * 3 / (1.17 * 0.3)
+    assert sum(map(bool, singly)) < 0.6 * given.total()

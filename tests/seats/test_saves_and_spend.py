@@ -25,7 +25,7 @@ def sent(notebook, now):
 
 
 def confirm(notebook, some, now):
-    notebook.confirm([(note.serial, "") for note in some], now)
+    notebook.confirm([wire.Noted(note.serial) for note in some], now)
 
 
 @pytest.mark.parametrize("first", [0, 100], ids=["from the start", "after 64 others"])

@@ -2,11 +2,14 @@
 
 from collections import Counter
 
+import pytest
+
 from tallyhouse.wire.calls import ChangeJob
 from tests.seats.bench import Bench
 from tests.seats.test_starved import hold_at_capacity
 
 
+@pytest.mark.usefixtures("busy_gateways")
 def test_a_job_is_not_charged_for_seats_that_expired_unserved():
     bench = Bench(fanout=3, every=0.06, deadline=1, input=0, late="refuse")
     bench.job(2, fanout=3, every=0.04, deadline=1, input=0, late="refuse")

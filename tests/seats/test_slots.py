@@ -183,7 +183,8 @@ def test_each_round_uses_workers_of_one_version_and_names_it():
     bench = Bench()
     for version, value in (None, 1), ("2", 10):
         bench.hire("abc", work_s=0.1, value=value, version=version, slots=2)
-    bench.submit(12)
+    for version in None, "2":
+        bench.enqueue(6, version=version)
     bench.run(1)
     totals = {
         (seal.version, bench.shards[1].machine.jobs[1].spec.aggregate.read(seal.result, {}))

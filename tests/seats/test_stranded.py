@@ -134,8 +134,7 @@ def test_the_dead_of_other_nodes_are_not_awaited_meanwhile(elects):
 
 
 @pytest.mark.parametrize("elects_after", [None, 0.3, 1.1])
-@pytest.mark.parametrize("workers", [1, 2])
-@pytest.mark.parametrize("patience", [0.2, 1])
+@pytest.mark.parametrize(("patience", "workers"), [(0.2, 2), (1, 2), (None, 1)])
 def test_a_node_that_is_cut_from_its_few_workers_keeps_their_seats(patience, workers, elects_after):
     bench = Bench(fanout=workers + 2, deadline=3, patience=patience)
     cut_off, _ = bench.hire("a" * workers, work_s=0.5), bench.hire("bc", work_s=0.5)
@@ -149,7 +148,7 @@ def test_a_node_that_is_cut_from_its_few_workers_keeps_their_seats(patience, wor
 
 
 def test_a_round_that_starts_meanwhile_waits_for_a_node_s_only_worker():
-    bench = Bench(deadline=2)
+    bench = Bench(deadline=2, patience=None)
     workers = bench.hire("abc", work_s=0.05)
     bench.run(0.5)
     strand(bench, workers[:1], cut_from_workers, lambda: (bench.run(1.1), bench.submit()))
@@ -157,17 +156,14 @@ def test_a_round_that_starts_meanwhile_waits_for_a_node_s_only_worker():
     assert outcome(bench) == [("complete", {"fresh": 3})]
 
 
-def test_a_node_s_only_worker_is_awaited_for_one_way_back_and_holds_up_no_other_verdict():
+def test_a_node_s_only_worker_gets_the_patience_like_any_other():
     bench = Bench(fanout=4, patience=0.2)
     dead, _ = bench.hire("ab"), bench.hire("bc", work_s=0)
     bench.submit()
     bench.run(0.5)
     for worker in dead:
         worker.freeze()
-    for seconds in 1.1, 1.6:
-        bench.run(seconds)
-        assert bench.labels() == {"fresh": 2, "unknown": 1, "silent": 1}
-    bench.run(0.45)
+    bench.run(1.1)
     assert outcome(bench) == [("complete", {"fresh": 2, "silent": 2})]
 
 
@@ -218,8 +214,8 @@ def trickle(bench, uploader, seconds):
 
 @pytest.mark.parametrize("queue_s", [0.5, 1.4])
 @pytest.mark.parametrize("node", "ab")
-def test_a_slow_upload_to_any_gateway_excuses_the_workers_that_may_share_its_link(node, queue_s):
-    bench = Bench(fanout=20, deadline=2, needs=["t"])
+def test_a_slow_upload_takes_no_seat_from_the_workers_that_share_its_link(node, queue_s):
+    bench = Bench(fanout=20, deadline=2, needs=["t"], patience=None)
     _, far = bench.hire("a" * 11, work_s=0, tags=["t"]), bench.hire("a" * 9, work_s=0.6, tags=["t"])
     uploader, _ = bench.hire(node * 2)
     bench.run(1)
@@ -236,12 +232,12 @@ def test_a_slow_upload_to_any_gateway_excuses_the_workers_that_may_share_its_lin
     assert outcome(bench) == [("complete", {"fresh": 20})]
 
 
-def test_endless_uploads_hold_up_the_verdict_on_the_dead_for_two_seconds_at_most():
+def test_endless_uploads_hold_up_no_verdict_on_the_dead():
     bench = Bench(patience=0.2, needs=["t"])
     dead, *_ = bench.hire("aaa", work_s=0.5, tags=["t"])
     uploader, _ = bench.hire("bb")
     bench.submit()
     bench.run(0.3)
     dead.freeze()
-    trickle(bench, uploader, 2.4)
+    trickle(bench, uploader, 1.1)
     assert outcome(bench) == [("complete", {"fresh": 2, "silent": 1})]

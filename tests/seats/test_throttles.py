@@ -10,8 +10,13 @@ from tallyhouse.aggregates import Sum
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.starting import throttles
 from tallyhouse.rounds.leading.starting.throttle import Throttle
+from tallyhouse.rounds.replicated.parts.held import Lease
 from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.wire.objects import OUTAGE, Reference
+from tallyhouse.wire.worker import ERROR
+from tallyhouse.worker import results
 from tests.seats import provider_model
 from tests.seats.bench import FAIL, Bench
 
@@ -49,6 +54,66 @@ def test_a_job_that_fails_throughout_probes_and_then_recovers():
         worker.value = 1
     bench.run(10)
     assert len(bench.seals) == 100 and why(bench) == ""
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_a_backlog_waits_without_probes_while_the_store_is_out(is_mended, monkeypatch):
+    """If the alarm stays, it may be only the leader's node that has lost the store."""
+    monkeypatch.setattr(throttles, "FORGET_S", 5.0)
+    monkeypatch.setattr(throttles, "STORE_WAIT_S", 25.0)
+    bench = Bench()
+    bench.job(2)
+    workers = bench.hire("abc", slots=1)
+    bench.submit(20)
+    bench.surroundings.store_alarm = "it is unmounted"
+    for worker in workers:
+        worker.core.rest(worker.tasks[-1], f"{OUTAGE}: 503".encode(), bench.now)
+        worker.work_s = 0
+    bench.run(0.1)
+    job = bench.shards[1].machine.jobs[1]
+    opened = job.opened
+    bench.submit(5, job=2)
+    bench.run(15)
+    assert job.opened == opened < 5 and why(bench) == "its queue waits for the store: it is unmounted"
+    assert sum(seal.job_id == 2 for seal in bench.seals) == 5
+    if is_mended:
+        bench.surroundings.store_alarm = ""
+    bench.run(5 if is_mended else 15)
+    assert job.sealed == 20
+
+
+def test_so_does_one_whose_tasks_had_no_time_to_try_the_store_again():
+    bench = Bench()
+    workers = bench.hire("abc", slots=1)
+    bench.submit(20)
+    bench.surroundings.store_alarm = "it is unmounted"
+    for worker in workers:
+        worker.core.finish(worker.tasks[-1], results.of_text(ERROR, f"{OUTAGE}: 503"), bench.now)
+        worker.work_s = 0
+    bench.run(3)
+    assert len(bench.seals) < 5 and "waits for the store" in why(bench)
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_backlog_with_stored_objects_spends_no_input_to_learn_of_an_outage(has_election, monkeypatch):
+    monkeypatch.setattr(throttles, "STORE_WAIT_S", 8.0)
+    bench = Bench()
+    bench.job(2)
+    bench.hire("abc", work_s=0)
+    reference = Reference(1, bytes(16), 5, bytes(32)).pack()
+    bench.shards[1].leader.command(Lease(1, 0, [(reference, "value")]), id)
+    bench.run(0.1)
+    for sealed in 5, 10:  # each outage has the whole wait
+        bench.surroundings.store_alarm = "it is unmounted"
+        if has_election:
+            bench.elect()
+        bench.enqueue(5)
+        bench.enqueue(5, job=2)
+        bench.run(5)
+        assert [job.opened for job in bench.shards[1].machine.jobs.values()] == [sealed - 5, sealed]
+        bench.surroundings.store_alarm = ""
+        bench.run(4)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 20
 
 
 def test_a_poison_input_does_not_slow_its_job():
@@ -164,7 +229,7 @@ def test_an_outage_slows_a_job_that_has_two_versions_and_no_grade():
     bench = Bench()
     for version in "12":
         bench.hire("abc", work_s=0.02, value=FAIL, slots=2, version=version)
-    bench.submit(200)
+    bench.enqueue(200, version="1")
     bench.run(5)
     assert len(bench.seals) < 70 and "probes" in why(bench)
 

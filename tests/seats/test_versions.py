@@ -101,7 +101,7 @@ def test_a_version_that_one_pool_of_a_panel_has_left_is_not_waited_for():
         bench.hire("abc", version="v2", tags=[tag])
     bench.run(4)
     shard = bench.shards[1]
-    assert not shard.leader.fleet.is_regathering(shard.machine.jobs[1], ["v1"])
+    assert not shard.leader.fleet.versions.may_change(shard.machine.jobs[1], ["v1"])
 
 
 @pytest.mark.parametrize("link", ["closed", "replaced"])
@@ -112,15 +112,15 @@ def test_a_version_is_waited_for_from_the_instant_that_its_gateways_link_goes(li
     bench.run(4)
     shard = bench.shards[1]
     leader, job = shard.leader, shard.machine.jobs[1]
-    assert not leader.fleet.is_regathering(job, ["v2"])
+    assert not leader.fleet.versions.may_change(job, ["v2"])
     [name] = [session.name for session in leader.sessions if session.name[1] == "b"]
     if link == "closed":
         leader.sessions.detach(name, leader.sessions.judged_at)
     else:
         leader.sessions.attach([name], leader.sessions.judged_at)
     leader.fleet.recount()
-    assert leader.fleet.served(job) == ["v1"]
-    assert leader.fleet.is_regathering(job, ["v2"])
+    assert leader.fleet.versions.served(job) == ["v1"]
+    assert leader.fleet.versions.may_change(job, ["v2"])
 
 
 @pytest.mark.parametrize("then", ["reports", "stays silent"])
@@ -132,8 +132,21 @@ def test_a_new_job_is_given_no_version_until_every_prompt_gateway_has_counted_it
     bench.job(2, needs=("judge",))
     bench.run(0.05)
     fleet, job = bench.shards[1].leader.fleet, bench.shards[1].machine.jobs[2]
-    assert fleet.served(job) == ["v1"] and fleet.is_regathering(job, [])
+    assert fleet.versions.served(job) == ["v1"] and fleet.versions.may_change(job, [])
     if then == "reports":
         bench.nodes["b"].recover()
     bench.run(0.05 if then == "reports" else 1)
-    assert not fleet.is_regathering(job, []) and len(fleet.served(job)) == 1 + (then == "reports")
+    assert not fleet.versions.may_change(job, []) and len(fleet.versions.served(job)) == 1 + (
+        then == "reports"
+    )
+
+
+def test_a_new_leader_gives_no_stored_grades_before_it_knows_which_versions_are_served():
+    bench = Bench()
+    bench.run(4)
+    bench.elect()
+    shard = bench.shards[1]
+    versions, job = shard.leader.fleet.versions, shard.machine.jobs[1]
+    assert versions.may_change(job, ["v1"]) and not versions.may_change(job, [])
+    bench.run(4)
+    assert not versions.may_change(job, ["v1"])

@@ -1,23 +1,29 @@
-"""Random faults on a simulated group. `python -m tests.sim.chaos FIRST LAST` runs a range of seeds."""
+"""Random faults on a simulated group. `python -m tests.sim.chaos FIRST LAST [--slow]` runs those seeds."""
 
 import sys
 import traceback
 from random import Random
 
 from tests.sim.group import Group
+from tests.sim.hardware import Hardware
 
 FAULTS = 40
+HEALING_COMMITS = 100  # for elections, snapshots and changes of seats, one at a time
 
 
 class Chaos:
     """Any faults at all, except that only a minority of disks is old, empty or damaged at one time."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, is_slow=False):
+        """With `is_slow`, the nodes are far apart or their disks are slow, even once all has healed."""
         self.random = Random(seed)
         nodes = self.random.choice(["abc", "abc", "abcde"])
         self.resizes = self.random.random() < 0.3
         self.group = Group(nodes, seed, spares="xy" if self.resizes else "", number=seed)
         self.group.period_s = self.random.choice([0.005, 0.02, 0.1])
+        self.hardware = Hardware.draw(seed) if is_slow else Hardware()
+        self.group.compares = is_slow or seed % 2 == 1
+        self.hardware.fit(self.group)
         self.most_bad = 1 if self.resizes else len(nodes) // 2
         self.bad = set()
         self.images = {name: [{}] for name in self.group.replicas}
@@ -29,13 +35,14 @@ class Chaos:
         group = self.group
         for replica in group.replicas.values():
             replica.after_step = lambda replica=replica: self.note_repair(replica)
-        group.start(group.replicas).settle()
+        group.start(group.replicas).settle(5 + HEALING_COMMITS * self.hardware.commit_s)
         for _ in range(FAULTS):
             victims = [*group.replicas.values(), *[group.leader] * 2]
             self.random.choice(self.faults)(self.random.choice([victim for victim in victims if victim]))
-            group.run(self.random.choice([0, 0.002, 0.02, 0.2, 0.7]) * self.random.random())
+            gap_s = self.random.choice([0, 0.002, 0.02, 0.2, 0.7]) * self.random.random()
+            group.run(gap_s * (1 + 20 * self.hardware.commit_s))
         self.heal(None)
-        group.start(group.replicas).settle(15)
+        group.start(group.replicas).settle(15 + HEALING_COMMITS * self.hardware.commit_s)
         return group
 
     def note_repair(self, replica):
@@ -51,7 +58,7 @@ class Chaos:
     def heal(self, _):
         self.group.network.heal()
         for replica in self.group.replicas.values():
-            replica.disk.full, replica.sync_s = False, 0.001
+            replica.disk.full, replica.sync_s = False, self.hardware.sync_s or 0.001
 
     def copy_disk(self, replica):
         self.images[replica.name].append(replica.disk.image())
@@ -133,7 +140,7 @@ if __name__ == "__main__":
     failed = []
     for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         try:
-            Chaos(seed).run()
+            Chaos(seed, is_slow="--slow" in sys.argv).run()
         except Exception:
             failed.append(seed)
             print(f"seed {seed}: {traceback.format_exc(limit=-2)}")

@@ -71,7 +71,7 @@ class Chain:
         return self._due_at if self._group.period_s else math.inf
 
     def digest(self):
-        return None
+        return self.checksum if self._group.compares else None
 
     def work(self):
         return 0
@@ -100,6 +100,7 @@ class Group:
         self.terms = []
         self.period_s = 0.02  # between entries; 0 for none
         self.slack_s = 0.16  # while there are none
+        self.compares = False  # the replicas' digests
         self.forced = False  # the operator has accepted a loss, so the history may change
         self.replicas = {}
         for name in nodes + spares:

@@ -8,6 +8,7 @@ class Network:
         self.endpoints = {}  # name -> an object with receive(sender, message) and disconnected(peer)
         self.cut = set()  # (sender, receiver) pairs whose messages are lost
         self.watch = lambda sender, receiver, message: None
+        self.trips_s = {}  # by the set of two nodes that are far apart
         self._clock, self._random = clock, random
         self._last_arrival = defaultdict(float)
         self.heal()
@@ -39,6 +40,7 @@ class Network:
 
     def _arrival(self, *link):
         arrival = self._clock.now + self.delay_s * self._random.uniform(0.5, 1.5)
+        arrival += self.trips_s.get(frozenset(link), 0.0) / 2
         self._last_arrival[link] = max(self._last_arrival[link], arrival)
         return self._last_arrival[link]
 

@@ -22,6 +22,7 @@ class SimReplica:
         self.member = self.service = None
         self.after_step = lambda: None
         self.sync_s = 0.001
+        self.sync_spread = 0.5  # the share by which one sync may be quicker or slower
         self.clock_rate = 1.0  # takes effect at the next start
         self._make_service, self._tuning = make_service, tuning
         self._clock, self._network, self._random = clock, network, random
@@ -137,9 +138,8 @@ class SimReplica:
             self._step()
 
     def _begin(self, lane):
-        self._clock.after(
-            self.sync_s * self._random.uniform(0.5, 1.5), self._run, self._life, self._end, lane
-        )
+        took_s = self.sync_s * self._random.uniform(1 - self.sync_spread, 1 + self.sync_spread)
+        self._clock.after(took_s, self._run, self._life, self._end, lane)
 
     def _end(self, lane):
         job = lane.popleft()

@@ -156,6 +156,13 @@ def test_a_write_cut_short_by_the_kernel_is_an_error_and_is_replaced(tmp_path):
     assert stored.proven and stored.entries[-1] == Entry(1, b"short")
 
 
+def test_a_mark_that_cannot_be_written_names_its_folder(tmp_path):
+    store = fill(make_store(tmp_path))
+    (mark,) = (tmp_path / "marks").iterdir()
+    mark.unlink(), mark.mkdir()
+    assert f"; check {tmp_path}/marks, or set `marks`" in write(store, 11, Entry(1, b"new")).strerror
+
+
 def test_another_clusters_data_or_a_newer_format_is_refused_untouched(tmp_path, monkeypatch):
     fill(make_store(tmp_path))
     before = {path: path.read_bytes() for path in (tmp_path / "data").iterdir()}

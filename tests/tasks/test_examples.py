@@ -1,8 +1,12 @@
 import re
+import subprocess
+import sys
 
 import pytest
 
-from tests.client.test_examples import run
+import tallyhouse as th
+from tests.client.conftest import client, crew, shared  # noqa: F401
+from tests.client.test_examples import EXAMPLES, run
 
 pytestmark = pytest.mark.slow
 
@@ -27,3 +31,12 @@ def test_judges_behind_an_endpoint_score_an_eval_and_their_spend_is_the_bill():
     spent, billed = re.search(r"spent (\d+) tokens, and was billed (\d+)", out).groups()
     assert spent == billed
     assert "and its budget is 100\n" in out and out.endswith("'answer': '5'} is yes\n")
+
+
+def test_the_scorer_takes_any_answer_and_reports_a_tie_as_half(shared, client, crew):  # noqa: F811
+    crew.hire(lambda task, _: "no" if task.input["question"] == "tie" and task.seat % 2 else "yes", 4)
+    client.job("judges", **crew.definition(th.Vote(["yes", "no"]), fanout=4, deadline=30))
+    answers = {"lines": "Let me think.\nIt is 4.", "long": "x" * 300, "a": "b c", "tie": "4"}
+    program = f"import openai_judges; print(openai_judges.evaluate({str(shared.profile())!r}, {answers!r}))"
+    done = subprocess.run([sys.executable, "-c", program], cwd=EXAMPLES, capture_output=True, text=True)
+    assert done.stdout.split()[-1:] == ["0.875"], done.stderr

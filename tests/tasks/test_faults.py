@@ -90,7 +90,7 @@ def test_all_of_it_outlasts_a_leaders_death_a_restart_and_a_restore(cluster, tmp
         stop.set()
         eventually(lambda: job.info().spent == {"tokens": 3 * len(billed)})
         assert (quick.input(), quick.seats(), sorted(set(billed))) == ({"n": 1}, before, [2, 3])
-        assert job.progress(2).seats["running"] == 2
+        eventually(lambda: job.progress(2).seats.get("running") == 2)
         threading.Event().wait(1)  # after which a save is safe
         run("backup", tmp_path / "backup")
     cluster.stop()

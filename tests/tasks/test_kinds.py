@@ -9,11 +9,12 @@ import pytest
 from opentelemetry.sdk.trace import TracerProvider
 
 import tallyhouse as th
+from tallyhouse.node.local import LocalCluster
 from tests.operations.helpers import fleet, job_of, run
 from tests.relay.rig import RelayProcess
 from tests.tasks.handlers import KINDS, worker_of
 from tests.web.api import Api
-from tests.worker.hosts import eventually, serving
+from tests.worker.hosts import eventually, program_of
 
 pytestmark = pytest.mark.slow
 
@@ -38,7 +39,8 @@ def way(cluster, folder, is_relayed):
 def test_a_hung_or_failed_attempt_is_paid_for_and_the_next_resumes_it(cluster, tmp_path, is_relayed):
     with (
         way(cluster, tmp_path, is_relayed) as options,
-        serving(*(worker_of(cluster.profile("worker"), name, **options) for name in "xy")),
+        program_of(worker_of, cluster.profile("worker"), "x", **options),
+        program_of(worker_of, cluster.profile("worker"), "y", **options),
         th.connect() as client,
     ):
         client.wait_for_workers(2, timeout=60)
@@ -64,7 +66,15 @@ def test_a_hung_or_failed_attempt_is_paid_for_and_the_next_resumes_it(cluster, t
         eventually(lambda: client.capacity().free == 2 * 4)
 
 
-def test_what_is_past_a_limit_is_refused_in_the_caller(cluster):
+@pytest.fixture
+def storeless(tmp_path):
+    with LocalCluster(tmp_path, shards=2, gateways=1) as cluster:
+        yield cluster
+
+
+def test_what_is_past_a_limit_is_refused_in_the_caller(storeless):
+    cluster = storeless
+
     async def misuse(task):
         said = []
         for call in (
@@ -80,7 +90,7 @@ def test_what_is_past_a_limit_is_refused_in_the_caller(cluster):
         task.save(bytes((64 << 10) - 3))
         return said
 
-    with fleet(cluster.profile("worker"), 1, handler=misuse), th.connect() as client:
+    with fleet(cluster.profile("worker"), 1, handler=misuse), th.connect(cluster.profile()) as client:
         client.wait_for_workers(1, timeout=20)
         job = job_of(client, "j", 1, aggregate=th.Collect(), deadline=20, keep_values=True)
         with pytest.raises(th.TooLarge, match="meta is 4,097 bytes; the limit is 4,096"):

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse import values
+from tallyhouse.formats.numbers import OWN_RELEASE
 from tallyhouse.model.job import JobSpec
 from tallyhouse.web.routes import API
-from tallyhouse.wire import api, backup, calls
+from tallyhouse.wire import api, backup, calls, pins
 from tests.operations.helpers import restored, run
 from tests.relay.rig import RelayProcess
 from tests.teams.rig import answering, id_of, profile_of, workers
@@ -40,10 +41,9 @@ JOB_CALLS = {
     calls.SubmitMany: {"submits": []},
     calls.FindKey: {"key": "k"},
     calls.FindShort: {},
-    calls.FindVersions: {"keys": ["k"]},
+    calls.ChooseVersion: {"keys": ["k"]},
     calls.ChangeJob: {"state": "paused"},
     calls.ReadCount: {},
-    calls.FindUse: {"seconds": 1.0},
     calls.TakeTurn: {"client": b"c", "seconds": 1.0},
     calls.DescribeJob: {},
     calls.DescribeRound: {},
@@ -51,9 +51,13 @@ JOB_CALLS = {
     calls.ReadDetail: {"round": 1},
     calls.ReadDetails: {"rounds": [1]},
     calls.ReadInputs: {"rounds": [1]},
+    calls.ReadTable: {"after": 0, "until": 1, "seats": True},
+    calls.ReadTimes: {"round": 1},
     calls.ReadPage: {"round": 1, "page": 0},
+    calls.PlanTrim: {},
+    calls.TrimJob: {"last": 1},
 }
-WRITES = calls.Submit, calls.SubmitMany, calls.ChangeJob, calls.TakeTurn
+WRITES = calls.Submit, calls.SubmitMany, calls.ChooseVersion, calls.ChangeJob, calls.TakeTurn, calls.TrimJob
 # These tell a caller what it may see.
 SURVEYS = [
     api.AllJobs(),
@@ -64,6 +68,7 @@ SURVEYS = [
     api.DescribeCluster(),
     api.ReadStatus(),
     api.ReadAudit(),
+    api.ReadDiskUsage(),
     api.Forward(shard=1, call=calls.ReadClock()),
 ]
 # And these are for an admin with no team.
@@ -75,28 +80,38 @@ ADMINS_CALLS = [
     api.RevokeToken(id="none"),
     api.AddNode(name="d", address="127.0.0.1:1"),
     api.RemoveNode(name="none"),
+    api.SetCluster(replace_after=None),
+    api.SetZones(zones={"none": "z"}),
+    api.SetStore(store="/none"),
+    pins.PauseSweeps(shard=1, backup=b"b", seconds=0),
+    api.FinalizeUpgrade(formats=OWN_RELEASE.formats),
     api.ReadSighting(),
     api.Recover(),
     backup.ReadIndex(shard=1),
     backup.ExportIds(shard=1),
+    backup.ExportChanges(shard=1),
+    backup.ExportMoreChanges(shard=1, capture=backup.Capture("a", b"", b""), page=1),
     backup.ExportPiece(shard=1, name=b"", offset=0),
     backup.ExportJobs(shard=1, after=0),
     backup.ExportHistory(shard=1, after=0),
     backup.ExportInputs(shard=1, after=0, until=0),
 ]
 SURVEY_ROUTES = {
-    *("/v1/jobs", "/v1/live", "/v1/capacity", "/v1/audit", "/v1/status", "/v1/overview"),
+    *("/v1/jobs", "/v1/live", "/v1/capacity", "/v1/audit", "/v1/status", "/v1/overview", "/v1/du"),
     *("/metrics", "/healthz", "/readyz"),
 }
 BODIES = {"change_job": {"state": "paused"}, "cancel_inputs": {}, "list_answers": {}, "submit": {"input": 0}}
 BODIES["submit_batch"] = {"rounds": [{"input": 0}]}
+BODIES["trim_job"] = {"before": 0}
+BODIES["put_blob"] = b"planted"
+ADMINS_ROUTES = {"/v1/cluster"}
 
 
 def test_every_call_and_route_is_listed():
     others = {api.OpenJob, api.DeleteJob}
     assert set(get_args(api.ApiCall)) == {*map(type, SURVEYS + ADMINS_CALLS), *others}
     assert set(get_args(api.Forwarded)) == {*JOB_CALLS, calls.ReadClock}
-    assert {route.path for route in API if "{job}" not in route.path} == SURVEY_ROUTES
+    assert {route.path for route in API if "{job}" not in route.path} == SURVEY_ROUTES | ADMINS_ROUTES
 
 
 async def fail(task):
@@ -149,16 +164,26 @@ def check_calls(client, role, job):
         reply(api.OpenJob(name="planted", spec=replace(SPEC, team=SECRET)))
 
 
-def check_routes(http, job):
+def check_survey(http, route):
+    def is_answered():
+        """A node is not ready for a moment after a failover or a restore."""
+        status, answer = http.send(route.method, route.path)
+        assert status in (200, 403, 503) and SECRET not in str(answer), route.path
+        return status != 503
+
+    until(is_answered)
+
+
+def check_routes(http, job, blob):
     for route in API:
         if route.path in SURVEY_ROUTES:
-            status, answer = http.send(route.method, route.path)
-            assert status in (200, 403) and SECRET not in str(answer), route.path
+            check_survey(http, route)
+        elif route.path in ADMINS_ROUTES:
+            assert http.send(route.method, route.path, {})[0] == 403
         elif route.operation.__name__ != "create_job":  # which makes a job of the caller's own team
             body = BODIES[route.operation.__name__] if route.body else NO_BODY
-            path = {
-                name: value for name, value in (("round", 1), ("key", "k")) if f"{{{name}}}" in route.path
-            }
+            parts = {"round": 1, "key": "k", "blob": blob}
+            path = {name: value for name, value in parts.items() if f"{{{name}}}" in route.path}
             for name in job.name, f"{SECRET}::{job.name}":
                 assert http.send(route.method, route.path, body, job=name, **path)[0] in (403, 404), (
                     route.path
@@ -170,12 +195,17 @@ def check_boundary(cluster, node="a"):
         before = own.jobs()
         assert [job.name for job in before] == ["grades", f"{SECRET}-job"]
         assert [each.item for each in own.job("grades").seal(1).value] == [f"{SECRET} result"] * 3
+        profile_of(cluster, "submitter", SECRET)  # which a restored cluster has yet to issue
+        http, blobs = Api(cluster, id_of("submitter", SECRET), node), {}
         for job in before:  # so that the node has them at hand
-            Api(cluster, id_of("reader", SECRET), node)("GET", "/v1/jobs/{job}/rounds", job=job.name)
+            http("GET", "/v1/jobs/{job}/rounds", job=job.name)
+            blobs[job.name] = http("POST", "/v1/jobs/{job}/blobs", SECRET.encode(), job=job.name)["$blob"][
+                "id"
+            ]
         for role, team in OUTSIDERS:
             profile = profile_of(cluster, role, team)
             for job in before:
-                check_routes(Api(cluster, id_of(role, team), node), job)
+                check_routes(Api(cluster, id_of(role, team), node), job, blobs[job.name])
             if role == "worker":
                 with pytest.raises(th.Unauthorized):
                     th.connect(profile)
@@ -190,20 +220,24 @@ def check_boundary(cluster, node="a"):
         assert own.jobs() == before
 
 
+def sees_every_mark(client):
+    seen = b"".join(bytes(encode(client.call(call, Raw))) for call in SURVEYS)
+    return all(f"{SECRET}-{what}".encode() in seen for what in ("job", "zone", "tag", "handler"))
+
+
 def test_no_team_sees_or_changes_anothers_through_a_failover_and_a_restore(cluster, tmp_path):
     with fleets(cluster, tmp_path):
         fill(cluster)
         check_boundary(cluster)
         with th.connect() as admin:
-            seen = b"".join(bytes(encode(admin.call(call, Raw))) for call in SURVEYS)
-            assert all(f"{SECRET}-{what}".encode() in seen for what in ("job", "zone", "tag", "handler"))
+            until(lambda: sees_every_mark(admin))  # a count of workers is unknown just after a stall
             lost = leader_of(admin, admin.job(f"{SECRET}::grades").info().shard)
         run("backup", tmp_path / "backup")
         cluster.kill(lost)
         cluster.wait()
         check_boundary(cluster, min(set(cluster.names) - {lost}))
     cluster.stop()
-    with restored(tmp_path / "backup", tmp_path / "new") as new:
+    with restored(tmp_path / "backup", tmp_path / "new", "--store", tmp_path / "store") as new:
         new.start()
         with fleets(new, tmp_path):
             check_boundary(new, "x")

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 import tallyhouse as th
 from tallyhouse.config.profile import load_profile, write_profile
-from tallyhouse.model.view import FRONT_PORT, WORKER_PORT, endpoint
+from tallyhouse.model.view import FRONT_PORT, STORE_PORT, WORKER_PORT, endpoint
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.node.ports import free_block
 from tallyhouse.wire.transport.proxy import Proxy, proxy_for
@@ -49,10 +49,13 @@ def haproxy(cluster, folder, port):
     """The sample's configuration, with this cluster's addresses."""
     text = SAMPLE.read_text().replace("bind :7000", f"bind 127.0.0.1:{port}")
     text = text.replace("bind :7002", f"bind 127.0.0.1:{port + WORKER_PORT}").replace(" port 7001", "")
+    text = text.replace("bind :7003", f"bind 127.0.0.1:{port + STORE_PORT}")
     for number, address in enumerate(load_profile(cluster.profile()).nodes.values(), 1):
         host, first = endpoint(address, 0)
         text = text.replace(f"10.0.0.{number}:7000", f"{host}:{first} port {first + 1}")
         text = text.replace(f"10.0.0.{number}:7002", f"{host}:{first + WORKER_PORT}")
+        text = text.replace(f"10.0.0.{number}:7003", f"{host}:{first + STORE_PORT}")
+    assert "bind :" not in text and "10.0.0." not in text  # all of it is on loopback
     return server(["haproxy", "-db", "-f"], folder / "haproxy.cfg", text, port)
 
 

@@ -6,6 +6,12 @@ from tests.web.api import Api, until
 from tests.web.test_monitoring import scrape
 
 
+def short_of(everyones, figures):
+    """A team's figures may lag, but are never those that an admin has just read."""
+    assert max(figures) < everyones
+    return figures
+
+
 @pytest.mark.slow
 def test_totals_of_rounds_are_only_the_teams_own(cluster):
     def totals(token):
@@ -19,7 +25,7 @@ def test_totals_of_rounds_are_only_the_teams_own(cluster):
                 job = client.job("j", handler="h", aggregate=th.Sum(), fanout=1, deadline=30)
                 list(job.map({str(number): number for number in range(count)}))
     until(lambda: totals("admin") == [7, 7])
-    assert totals(id_of("submitter", "rl")) == [2, 2]
+    until(lambda: short_of(7, totals(id_of("submitter", "rl"))) == [2, 2])
 
 
 @pytest.mark.slow
@@ -37,4 +43,4 @@ def test_so_are_the_counts_of_jobs_open_rounds_and_requests(cluster):
                 client.job(f"j{number}", every=200, input=0, **spec)
                 Api(cluster, id_of("submitter", team))("GET", "/v1/jobs")
     until(lambda: counts("admin") == [4] * 5)
-    assert counts(id_of("submitter", "rl")) == [1] * 5
+    until(lambda: short_of(4, counts(id_of("submitter", "rl"))) == [1] * 5)

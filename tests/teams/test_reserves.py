@@ -15,7 +15,7 @@ from tallyhouse.errors import Overloaded
 from tallyhouse.replica.history.unspooling import RESERVE_BYTES, spool_refusal
 from tallyhouse.rounds.leading.starting import capacity
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.spooling.spool import Terms
+from tallyhouse.rounds.replicated.parts.spool import Terms
 from tallyhouse.wire.api import OpenJob
 from tallyhouse.wire.calls import CreateJob
 from tests.catalog.test_service import VIEW

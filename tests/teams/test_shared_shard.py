@@ -8,7 +8,7 @@ from tallyhouse.config.tokens import issue
 from tallyhouse.model.job import JobSpec
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.spooling.spool import Terms
+from tallyhouse.rounds.replicated.parts.spool import Terms
 from tallyhouse.wire.calls import CreateJob
 from tests.rounds.test_inputs import Log
 from tests.seats.bench import Bench

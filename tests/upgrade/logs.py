@@ -2,7 +2,9 @@
 
 import hashlib
 import lzma
+import math
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from random import Random
 from unittest.mock import patch
 
@@ -10,6 +12,8 @@ from msgspec.msgpack import decode, encode
 
 from tallyhouse.catalog.commands import Adopt, Mark, Measured, Weigh
 from tallyhouse.catalog.service import CatalogService
+from tallyhouse.config.cores import usable_cores
+from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
@@ -34,7 +38,11 @@ def write(path, logs):
 
 
 def record_shard():
-    return {f"{name}-{seed}": _simulated_log(name, seed) for name in WORKLOADS for seed in SEEDS}
+    with ProcessPoolExecutor(math.ceil(usable_cores())) as pool:
+        runs = {
+            f"{name}-{seed}": pool.submit(_simulated_log, name, seed) for name in WORKLOADS for seed in SEEDS
+        }
+    return {name: run.result() for name, run in runs.items()}
 
 
 def _simulated_log(workload, seed):
@@ -66,6 +74,7 @@ def replay_shard(logs):
         for entry in entries:
             parts["answers"] += map(summary.answer_of, machine.apply(entry))
         parts["states"].append(summary.state_of(machine))
+        snapshot.capture(machine)()  # which fails if an earlier format has set a newer field
         machine.apply(Entry(entries[-1].format, machine.clock + LATER_S))
         for record in one_by_one(machine.records):
             kind = "drop" if record.key[0] == 0xFF else chr(record.key[4])

@@ -10,6 +10,7 @@ Nodes a and b have a snapshot and a log after it. Node c has the whole log and n
 secret is all zeros, and it has no private keys.
 """
 
+import asyncio
 import contextlib
 import importlib
 import os
@@ -20,6 +21,7 @@ import tarfile
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
@@ -34,6 +36,8 @@ from tests.worker.hosts import eventually, serving
 RELEASE = sys.argv[1]
 SAMPLE = Path(__file__).with_name(f"{RELEASE}.tar.xz")
 STATE_MACHINE = "tallyhouse.rounds" if RELEASE == "0.1.0" else "tallyhouse.rounds.replicated"
+BEFORE_0_8 = "0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa", "5263bd40"
+STOPPED = threading.Event()
 LONG_S = 3600  # a deadline that keeps a round open until the upgrade
 
 # The only change to the release: a replica takes a snapshot when a file appears, not after 20,000 entries.
@@ -69,10 +73,36 @@ async def grade(task):
     return task.input["grade"]
 
 
+async def never_finish(task):
+    task.save({"seat": task.seat})
+    task.spend(usd=0.5)
+    while not STOPPED.is_set():
+        await asyncio.sleep(0.1)
+
+
+async def pay(task):
+    task.spend(usd=1)
+    return 1
+
+
+async def be_refused_once(task):
+    if task.saved is None:
+        task.save("refused")
+        raise th.Retry("429 Too Many Requests", after=0.1)
+    return 1
+
+
 def graders(profile):
     workers = [th.Worker(profile, name=f"old{number}") for number in range(3)]
     for worker in workers:
         worker.handler("grade", version="1")(grade)
+    if RELEASE not in BEFORE_0_8:
+        for version in "12":
+            workers.append(th.Worker(profile, name=f"rival{version}", slots=32))
+            workers[-1].handler("rival", version=version)(never_finish)
+        workers.append(th.Worker(profile, name="spender", slots=32))
+        for handler in never_finish, pay, be_refused_once:
+            workers[-1].handler(handler.__name__)(handler)
     return serving(*workers)
 
 
@@ -143,9 +173,38 @@ def fill_files(client):
     large.submit({"grade": "text " * 20_000}, key="key").result(10)
 
 
+def leave_unfinished(client, half):
+    """Inputs with a version and with none yet, a trial of two, saved states, a spent budget, a slowed job."""
+    inputs = {str(number): number for number in range(12)}
+    usual = {"fanout": 1, "deadline": LONG_S, "patience": 3}  # for the workers that never come back
+
+    def job_for(name, handler, **settings):
+        return job_of(client, f"{name}-{half}", handler=handler, **usual, **settings)
+
+    waiting = job_for("waiting", "comes-later", paused=True)
+    waiting.enqueue({"unchosen": 0, "unchosen too": 1})
+    waiting.enqueue({"chosen": 2}, version="1")
+    trial = job_for("trial", "rival")
+    trial.enqueue(inputs)
+    saved = job_for("saved", "never_finish")
+    saved.submit(0, key="0")
+    eventually(lambda: trial.info().spent and saved.info().spent)
+    budgeted = job_for("budgeted", "pay", budget={"usd": 2})
+    for key in "01":
+        budgeted.submit(int(key), key=key).result(10)
+    budgeted.submit(2, key="2")
+    slowed = job_for("slowed", "be_refused_once")
+    slowed.enqueue({str(number): number for number in range(80)})
+    eventually(lambda: "slowed" in slowed.info().blocked, 20)
+    slowed.pause()
+    eventually(lambda: slowed.info().sealed == slowed.info().opened, 20)
+    assert trial.info().sealed == 0 < trial.info().opened < len(inputs)
+    assert budgeted.info().opened == 2 and slowed.info().opened < 80
+
+
 def use(cluster, client, take_snapshots):
     profile = cluster.profile("worker")
-    client.wait_for_workers(3, timeout=20)
+    client.wait_for_workers(3 if RELEASE in BEFORE_0_8 else 6, timeout=20)
     job_of(client, "graded", keep_values=True)
     job_of(client, "pinned", version="1")
     job_of(client, "retired", deadline=1, late_window=0)
@@ -154,8 +213,12 @@ def use(cluster, client, take_snapshots):
     job_of(client, "deleted").submit({"grade": 1}).result(10)
     ask(client, "first")
     hands = {"open-first": leave_open(client, profile, "open-first")}
+    if RELEASE not in BEFORE_0_8:
+        leave_unfinished(client, "first")
     take_snapshots()
     ask(client, "second")
+    if RELEASE not in BEFORE_0_8:
+        leave_unfinished(client, "second")
     hands["open-second"] = leave_open(client, profile, "open-second")
     client.job("deleted").delete()
     updated = job_of(client, "updated", version="1")
@@ -182,9 +245,10 @@ def replay(node, cluster):
     )
     stored, machine = summary.stored_by(node, cluster), machines.Machine()
     assert stored.snapshot is None
-    entries = [decode(each.data, type=entry.Entry) for each in stored.entries if each.data]
+    decode_entry = getattr(entry, "decode_entry", partial(decode, type=entry.Entry))
+    entries = [decode_entry(each.data) for each in stored.entries if each.data]
     answers = [list(map(summary.answer_of, machine.apply(each))) for each in entries]
-    records = [summary.record_of(record, written.seal_decoder) for record in machine.records]
+    records = summary.records_of(machine, written.seal_decoder)
     return {"answers": answers, "records": records, "state": summary.state_of(machine)}
 
 
@@ -209,6 +273,7 @@ def main(home):
         client.job("periodic").seal(client.job("periodic").info().opened + 1)
         time.sleep(0.3)  # between two of its rounds, so that the three logs end alike
         cluster.stop()
+        STOPPED.set()
     for pattern in "**/*.key", "**/node.pem", "**/node.log":
         for path in root.glob(pattern):
             path.unlink()

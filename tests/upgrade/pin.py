@@ -1,6 +1,7 @@
 """Pins what each format's present number means: its schemas, and what a stored log replays to.
 
-Builds that give the same numbers may share a cluster, so they must agree on all of this.
+Builds that give the same numbers may share a cluster, so they must agree on all of this. A later release must
+still be able to write it: see docs/contributing/changing-formats.md.
 
     make formats                     pins the present code, unless its number has been released
     make formats PIN=--new-logs      first records new logs, which use the fields that have been added
@@ -8,26 +9,34 @@ Builds that give the same numbers may share a cluster, so they must agree on all
 """
 
 import argparse
+import math
+import re
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from tallyhouse.catalog import commands
+from tallyhouse.formats import numbers
 from tallyhouse.rounds.replicated import entry
 from tallyhouse.storage import history_file
-from tallyhouse.wire import frames
 from tests.upgrade import logs
 from tests.upgrade.schemas import constants, modules, schemas
 
 FOLDER = Path(__file__).with_name("formats")
 RELEASED = "released: a change needs a new number"
+FIRST_KEPT_CATALOG = 9
+OWN_NUMBERS = re.compile(r"\w*FORMAT = |(Offer|Greeting)\.protocol:")
+
+# Lines of a pin, old or new, whose change no mark can gate. Say beside each what gates it instead.
+GATED_BY_HAND: set[str] = set()
 
 
 class Format(NamedTuple):
     name: str
     number: int
-    describe: Callable[[], list[str]]
+    oldest: int  # that this release still writes
+    describe: Callable[[float], list[str]]  # as it writes that number
     record: Callable[[], dict[str, list[bytes]]] | None = None
     replay: Callable[[dict[str, list[bytes]]], list[str]] | None = None
 
@@ -47,19 +56,32 @@ class Format(NamedTuple):
         return [line for line in self.path.read_text().splitlines() if line != RELEASED]
 
     def present(self):
-        return self.describe() + (self.replay(logs.read(self.logs_path)) if self.replay else [])
+        return self.describe(math.inf) + (self.replay(logs.read(self.logs_path)) if self.replay else [])
+
+    def ungated(self, earlier):
+        """How what it writes under an earlier number differs from that number's pin."""
+        pinned = {line for line in self._replace(number=earlier).pinned() if not line.startswith("replay ")}
+        written = set(self.describe(earlier))
+        known = set(map(_subject_of, pinned))
+        gained = {line for line in written - pinned if _subject_of(line) in known or ", tagged " in line}
+        changed = (pinned - written | gained) - GATED_BY_HAND
+        return sorted(line for line in changed if not OWN_NUMBERS.match(line))
 
 
-def _shard():
+def _subject_of(line):
+    return re.match(r"\w+", line)[0]
+
+
+def _shard(number):
     machine = modules("rounds.replicated")
-    return schemas([*machine, *modules("model.seal")]) + constants(machine)
+    return schemas([*machine, *modules("model.seal")], number) + constants(machine)
 
 
-def _catalog():
-    return schemas(modules("catalog")) + constants(modules("catalog.state", "catalog.layout"))
+def _catalog(number):
+    return schemas(modules("catalog"), number) + constants(modules("catalog.state", "catalog.layout"))
 
 
-def _history():
+def _history(number):
     return schemas(modules("storage.history_file", "storage.history_packs")) + _row() + history_file._SCHEMA
 
 
@@ -67,17 +89,24 @@ def _row():
     return [line for line in schemas(modules("wire.history")) if line.startswith("Row")]
 
 
-def _link():
+def _link(number):
     # No link sends these.
     others = "wire.worker", "wire.relay", "wire.spans", "wire.transport.encryption", "wire.transport.tcp"
-    return schemas(modules("wire", "model", "catalog.commands", "consensus.messages", without=others))
+    return schemas(modules("wire", "model", "catalog.commands", "consensus.messages", without=others), number)
+
+
+def _client(number):
+    return schemas(modules("wire.api", "wire.backup", "wire.calls", "wire.transport.link", "model"), number)
 
 
 FORMATS = [
-    Format("shard", entry.FORMAT, _shard, logs.record_shard, logs.replay_shard),
-    Format("catalog", commands.FORMAT, _catalog, logs.record_catalog, logs.replay_catalog),
-    Format("history", history_file.VERSION, _history),
-    Format("link", frames.LINK_PROTOCOL, _link),
+    Format("shard", entry.FORMAT, numbers.FIRST_KEPT_FORMAT, _shard, logs.record_shard, logs.replay_shard),
+    Format(
+        "catalog", commands.FORMAT, FIRST_KEPT_CATALOG, _catalog, logs.record_catalog, logs.replay_catalog
+    ),
+    Format("history", history_file.VERSION, history_file.VERSION, _history),
+    Format("link", numbers.LINK_PROTOCOL, numbers.OLDEST_LINK_PROTOCOL, _link),
+    Format("client", numbers.CLIENT_PROTOCOL, numbers.OLDEST_CLIENT_PROTOCOL, _client),
 ]
 
 

@@ -3,6 +3,7 @@
 import enum
 import importlib
 import inspect
+import math
 import pkgutil
 import re
 import struct
@@ -13,6 +14,7 @@ import msgspec
 import numpy as np
 
 from tallyhouse import limits
+from tallyhouse.formats.older import KeysOf, Since, since
 
 
 def modules(*names, without=()):
@@ -25,12 +27,22 @@ def modules(*names, without=()):
     return [module for module in found if module.__name__.removeprefix("tallyhouse.") not in without]
 
 
-def schemas(sources):
-    """Each struct that they define, all that those hold, and the modules' packed layouts."""
-    described, lines = {}, set()
+class _Described(dict):
+    """The lines of each struct and enum so far."""
+
+    number = math.inf
+
+
+def schemas(sources, number=math.inf):
+    """Each struct that they define, all that those hold, and the modules' packed layouts.
+
+    What is marked as newer than `number` is left out.
+    """
+    described, lines = _Described(), set()
+    described.number = number
     for module in sources:
         for name, value in vars(module).items():
-            if _has_fields(value) and value.__module__ == module.__name__:
+            if _has_fields(value) and value.__module__ == module.__name__ and since(value) <= number:
                 _name_of(value, described)
             elif isinstance(value, np.dtype | struct.Struct):
                 lines.add(f"{name} packs {value.descr if isinstance(value, np.dtype) else value.format}")
@@ -60,7 +72,12 @@ def _name_of(kind, described):
     if origin is typing.Literal:
         return " | ".join(sorted(map(repr, arguments)))
     if origin in (typing.Union, types.UnionType):
-        return " | ".join(sorted(_name_of(each, described) for each in arguments))
+        known = (each for each in arguments if since(each) <= described.number)
+        return " | ".join(sorted(_name_of(each, described) for each in known))
+    if origin is typing.Annotated:
+        arguments = [each for each in arguments if not isinstance(each, Since | KeysOf)]
+        if len(arguments) == 1:
+            return _name_of(arguments[0], described)
     if origin:
         return f"{_name_of(origin, described)}[{', '.join(_name_of(each, described) for each in arguments)}]"
     if (_has_fields(kind) or isinstance(kind, enum.EnumMeta)) and kind not in described:
@@ -77,16 +94,16 @@ def _lines_of(kind, described):
     is_array = config is None or config.array_like
     tag = f", tagged {config.tag!r}" if config and config.tag is not None else ""
     yield f"{kind.__name__} is {'an array' if is_array else 'a map'}{tag}"
-    for place, (name, hint, default) in enumerate(_fields_of(kind)):
+    for place, (name, hint, default) in enumerate(_fields_of(kind, described.number)):
         label = f"[{place:02}] {name}" if is_array else f".{name}"
         has_default = default is not msgspec.NODEFAULT
         default = bytes(default) if isinstance(default, memoryview) else default
         yield f"{kind.__name__}{label}: {_name_of(hint, described)}" + has_default * f" = {default!r}"
 
 
-def _fields_of(kind):
+def _fields_of(kind, number):
     if issubclass(kind, msgspec.Struct):
-        for field in msgspec.structs.fields(kind):
+        for field in (each for each in msgspec.structs.fields(kind) if since(each) <= number):
             has_factory = field.default_factory is not msgspec.NODEFAULT
             yield field.encode_name, field.type, field.default_factory() if has_factory else field.default
     else:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.store import Store
+from tallyhouse.wire import history
 
 SHARD = 1
 SEAL_FIELDS = (
@@ -14,20 +15,28 @@ SEAL_FIELDS = (
 )  # fmt: skip
 
 
-def stored_by(node, cluster):
-    """The snapshot and the log of the shard's replica in a node's folder."""
+def stored_by(node, cluster, group=SHARD):
+    """The snapshot and the log of a replica in a node's folder."""
     with tempfile.TemporaryDirectory() as marks:
-        folder = DiskFolder(node / "data" / f"group-{SHARD}")
-        return Store(folder, DiskFolder(Path(marks)), cluster, SHARD, node.name).open()
+        folder = DiskFolder(node / "data" / f"group-{group}")
+        return Store(folder, DiskFolder(Path(marks)), cluster, group, node.name).open()
 
 
 def answer_of(answer):
     if isinstance(answer, Exception):
         return type(answer).__name__
+    if isinstance(answer, list):  # of a batch
+        return repr(list(map(answer_of, answer)))
     return answer if isinstance(answer, int) else answer.state
 
 
-def record_of(record, seal_decoder):
+def records_of(machine, seal_decoder):
+    """Later releases keep like records together."""
+    one_by_one = getattr(history, "one_by_one", iter)
+    return [_record(record, seal_decoder) for record in one_by_one(machine.records)]
+
+
+def _record(record, seal_decoder):
     """A seal is given by its digest, since later releases add fields that the digest leaves out."""
     is_seal = record.key[4:5] == b"s" and any(record.key[:4])
     body = seal_decoder.decode(record.body).digest if is_seal else record.body

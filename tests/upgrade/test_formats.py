@@ -1,9 +1,13 @@
 """No format changes under one number. `pin.py` says what is pinned, and how to renew it."""
 
 import shutil
+from typing import Annotated
 
 import pytest
+from msgspec import Struct
 
+from tallyhouse import limits
+from tallyhouse.formats.older import Since
 from tallyhouse.rounds.replicated import entry, settling
 from tests.upgrade import pin
 from tests.upgrade.pin import FORMATS
@@ -17,9 +21,17 @@ def test_each_format_is_what_its_number_says(format):
     assert format.present() == format.pinned(), f"{format.name} has changed: {advice}; run `make formats`"
 
 
+@pytest.mark.parametrize("format", FORMATS, ids=lambda format: format.name)
+def test_each_number_that_it_still_writes_is_written_as_pinned(format):
+    for earlier in range(format.oldest, format.number):
+        if format._replace(number=earlier).path.exists():
+            lines = format.ungated(earlier)
+            assert not lines, f"{lines}: see docs/contributing/changing-formats.md"
+
+
 @pytest.mark.parametrize("number", range(5, SHARD.number))
 def test_an_earlier_formats_logs_replay_as_they_were_pinned(number):
-    earlier = SHARD._replace(number=number, describe=list)
+    earlier = SHARD._replace(number=number, describe=lambda number: [])
     assert earlier.present() == [line for line in earlier.pinned() if line.startswith("replay gives")]
 
 
@@ -29,6 +41,41 @@ def add_a_field(monkeypatch):
         added: bool = False
 
     monkeypatch.setattr(entry, "Entry", Entry)
+
+
+def add_a_marked_field(monkeypatch):
+    class Entry(entry.Entry):
+        __module__ = entry.__name__
+        added: Annotated[bool, Since(SHARD.number + 1)] = False
+
+    monkeypatch.setattr(entry, "Entry", Entry)
+
+
+def add_a_command(monkeypatch):
+    class Added(Struct, tag=True):
+        __module__ = entry.__name__
+
+    monkeypatch.setattr(entry, "Added", Added, raising=False)
+
+
+def add_a_marked_command(monkeypatch):
+    add_a_command(monkeypatch)
+    Since(SHARD.number + 1)(entry.Added)
+
+
+def change_a_limit(monkeypatch):
+    monkeypatch.setattr(limits, "JOBS", limits.JOBS + 1)
+
+
+@pytest.mark.parametrize(
+    "change", [add_a_field, add_a_marked_field, add_a_command, add_a_marked_command, change_a_limit]
+)
+def test_a_change_that_an_earlier_release_would_meet_is_caught(change, tmp_path, monkeypatch):
+    monkeypatch.setattr(pin, "FOLDER", tmp_path)
+    SHARD.path.write_text("\n".join(SHARD.describe(SHARD.number)))
+    assert not SHARD.ungated(SHARD.number)
+    change(monkeypatch)
+    assert bool(SHARD.ungated(SHARD.number)) == ("marked" not in change.__name__)
 
 
 def retire_later(monkeypatch):

@@ -35,5 +35,5 @@ def test_a_backup_misses_no_seal_that_an_old_release_was_asked_to_expire(changes
         machine.apply(Entry(FORMAT, 2.0))
         machine.jobs[1].opened = machine.jobs[1].sealed = sealed
     machine.jobs[1] = decode(encode(rewound(machine, machine.jobs[1])), type=Job)
-    holes = Contents(None, {1: machine}, {1: bytearray([0, 0, 0, 1, 0, 1])}).holes
+    holes = Contents(None, {1: machine}, {1: [3, 5]}).holes
     assert holes == [f"job 'job' lacks {missing} of its 5 seals"]

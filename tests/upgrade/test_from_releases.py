@@ -15,8 +15,9 @@ from tallyhouse.model.seal import digest_of
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.replica.anchor import boot_id
 from tallyhouse.rounds.replicated import records, snapshot
-from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.entry import decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.wire.mesh import round_key
 from tests.cli.test_admin import serving as nodes_serving
 from tests.cli.test_admin import wait_for_status
 from tests.operations.helpers import reserved, restored, run
@@ -24,15 +25,18 @@ from tests.promises.by_hand import ByHand
 from tests.upgrade import summary
 from tests.worker.hosts import eventually, serving
 
+RELEASES = "0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa", "5263bd40", "9529480a"
 WAIT_S = 30
 
-pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("upgrade")]
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(240)]
 
 
-@pytest.fixture(
-    scope="module",
-    params=["0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa", "5263bd40"],
-)
+def in_turn(release):
+    """Its sample is unpacked once, and no two clusters with its id run at once."""
+    return pytest.param(release, marks=pytest.mark.xdist_group(f"upgrade-{release}"))
+
+
+@pytest.fixture(scope="module", params=[in_turn(release) for release in RELEASES])
 def release(request):
     return request.param
 
@@ -93,6 +97,8 @@ def new_workers(cluster, handler, version=None):
     async def grade(task):
         if handler == "measure":
             return len(task.input)
+        if handler == "never_finish":
+            return 10 if task.saved == {"seat": 0} else 0
         return task.input["grade"] if handler == "grade" else 1
 
     workers = [th.Worker(cluster.profile("worker"), name=f"new{n}", slots=100) for n in range(3)]
@@ -104,9 +110,9 @@ def new_workers(cluster, handler, version=None):
 
 
 def replay(machine, entries):
-    decoded = [decode(entry.data, type=Entry) for entry in entries if entry.data]
+    decoded = [decode_entry(entry.data) for entry in entries if entry.data]
     answers = [list(map(summary.answer_of, machine.apply(entry))) for entry in decoded]
-    return answers, [summary.record_of(record, records.seal_decoder) for record in machine.records]
+    return answers, summary.records_of(machine, records.seal_decoder)
 
 
 def test_the_whole_log_replays_as_its_release_applied_it(sample, expected):
@@ -127,7 +133,7 @@ def test_a_snapshot_and_the_log_after_it_give_the_same_state(release, sample, ex
     assert history == expected["records"][-len(history) :]
     assert summary.state_of(machine) == expected["state"]
 
-    entries = [decode(entry.data, type=Entry) for entry in stored.entries if entry.data]
+    entries = [decode_entry(entry.data) for entry in stored.entries if entry.data]
     refusals = {answer for some in answers for answer in some}
     assert any(entry.seats for entry in entries) and "Conflict" in refusals
     if release == "0.1.0":
@@ -214,6 +220,43 @@ def check_queue_on_disk(cluster, client, expected):
             assert sizes == [(str(number), 1_000_000 + number) for number in range(70)]
 
 
+def check_unfinished_work(cluster, client, expected):
+    """What `make_sample.leave_unfinished` left, before the snapshot and after it."""
+    if "trial-first" not in expected["seals"]:
+        return
+
+    def both(name):
+        return [client.job(f"{name}-{half}") for half in ("first", "second")]
+
+    def grades(job, count):
+        seals = [job.seal(number, timeout=WAIT_S) for number in range(1, count + 1)]
+        assert job.info().submitted == count
+        return [(seal.key, seal.value, seal.version) for seal in seals]
+
+    with new_workers(cluster, "comes-later", "1"):
+        for job in both("waiting"):
+            job.resume()
+            assert grades(job, 3) == [(key, 1, "1") for key in ("unchosen", "unchosen too", "chosen")]
+    for job in both("trial"):
+        first = round_key(expected["state"]["jobs"][job.name]["counts"][0], 1)
+        tried = expected["state"]["rounds"][first]["offered"][-1]
+        with new_workers(cluster, "rival", tried):
+            assert grades(job, 12) == [(str(number), 1, tried) for number in range(12)]
+    with new_workers(cluster, "never_finish"):
+        for job in both("saved"):
+            assert grades(job, 1) == [("0", 10, None)] and job.info().spent == {"usd": 0.5}
+    with new_workers(cluster, "pay"):
+        for job in both("budgeted"):
+            assert (job.info().opened, job.info().spent) == (2, {"usd": 2})
+            job.update(budget={"usd": 3})
+            assert grades(job, 3) == [(key, 1, None) for key in "012"]
+    with new_workers(cluster, "be_refused_once"):
+        for job in both("slowed"):
+            job.resume()
+        for job in both("slowed"):
+            assert grades(job, 80) == [(str(number), 1, None) for number in range(80)]
+
+
 def check_open_rounds(cluster, client, expected):
     for name, hands in expected["hands"].items():  # each worker comes back with the task that it had
         for role, (identity, ticket) in hands.items():
@@ -235,9 +278,10 @@ def test_a_stopped_cluster_is_upgraded_and_goes_on(upgraded, expected, tmp_path)
         check_open_rounds(upgraded, client, expected)
         check_work_goes_on(upgraded, client)
         check_queue_on_disk(upgraded, client, expected)
+        check_unfinished_work(upgraded, client, expected)
 
 
-@pytest.mark.parametrize("release", ["0.1.0"], indirect=True)
+@pytest.mark.parametrize("release", [in_turn("0.1.0")], indirect=True)
 @pytest.mark.parametrize("upgraded", ["same boot"], indirect=True)
 def test_two_replicas_go_on_though_an_old_snapshot_left_out_what_the_log_has(upgraded, expected):
     wait_for_status(upgraded, nodes_serving("abc"))
@@ -258,3 +302,4 @@ def test_a_backup_is_restored_and_goes_on(sample, expected, tmp_path):
                 assert (seal.round, seal.status, seal.value) == (1, "complete", 3)
             check_work_goes_on(cluster, client)
             check_queue_on_disk(cluster, client, expected)
+            check_unfinished_work(cluster, client, expected)

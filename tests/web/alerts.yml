@@ -60,3 +60,16 @@ tests:
           - {labels: '{alertname="TallyhouseCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TallyhouseOutOfFiles"}', value: 1}
           - {labels: '{alertname="TallyhouseSeatsWaiting"}', value: 1}
+
+  - name: one round in fifty seals late from the fifth minute on
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tallyhouse",instance="a"}', values: 1x60}
+      - {series: 'tallyhouse_lateness_seconds_bucket{job="tallyhouse",le="0.25"}', values: 0+100x19 1998+98x40}
+      - {series: 'tallyhouse_lateness_seconds_bucket{job="tallyhouse",le="0.5"}', values: 0+100x60}
+      - {series: 'tallyhouse_lateness_seconds_bucket{job="tallyhouse",le="+Inf"}', values: 0+100x60}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 6m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{alertname="TallyhouseP99Late"}', value: 1}]

@@ -15,6 +15,13 @@ JOB = "/v1/jobs/{job}"
 ROUNDS = JOB + "/rounds"
 ROUND = ROUNDS + "/{round}"
 NO_BODY = object()
+ANY_STATE = {"If-Match": "*"}
+
+
+def overwrites(method, url, body):
+    """Any other request must work with no If-Match."""
+    replaces = isinstance(body, str | bytes) and '"replace": true' in str(body)
+    return method in ("PATCH", "DELETE") or url.partition("?")[0].endswith(("/cancel", "/trim")) or replaces
 
 
 class Api:
@@ -24,6 +31,7 @@ class Api:
         self.where = where or cluster.config(node).listen(HTTP_PORT)
         self.described = json.load(self.open("GET", "/openapi.json"))
         self.answered = set()  # operations that have given a 200
+        self.tag = None  # the ETag of the last 200
 
     def open(self, method, url, body=None, headers=None):
         if self._tls:
@@ -31,7 +39,9 @@ class Api:
         else:
             connection = http.client.HTTPConnection(*self.where, timeout=20)
         usual = {"Authorization": f"Bearer {self.token}", "Connection": "close"}
-        connection.request(method, url, body, usual | (headers or {}))
+        usual |= ANY_STATE if overwrites(method, url, body) else {}
+        sent = {name: text for name, text in (usual | (headers or {})).items() if text is not None}
+        connection.request(method, url, body, sent)
         return connection.getresponse()
 
     def send(self, method, path, body=NO_BODY, headers=None, **arguments):
@@ -46,6 +56,8 @@ class Api:
         assert reply.headers.get_content_type() == media
         if reply.status == 200:
             self.answered.add(operation["operationId"])
+            self.tag = reply.headers["ETag"]
+            assert not self.tag or "ETag" in operation["responses"]["200"]["headers"]
         if media == "text/event-stream":
             return 200, reply
         answer = json.load(reply) if media == "application/json" else reply.read().decode()

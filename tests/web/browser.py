@@ -47,6 +47,18 @@ class Tab:
         assert "exceptionDetails" not in result, result
         return result["result"].get("value")
 
+    def cpu_seconds(self, script):
+        """Of the page's own thread, which a busy host does not add to."""
+
+        def used():
+            metrics = self.call("Performance.getMetrics")["metrics"]
+            return next(each["value"] for each in metrics if each["name"] == "ThreadTime")
+
+        self.call("Performance.enable")
+        before = used()
+        self.run(script)
+        return used() - before
+
     def text(self, selector):
         found = f"document.querySelector({selector!r})"
         return self.run(f"{found}?.checkVisibility() ? {found}.innerText : ''")

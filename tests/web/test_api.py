@@ -11,13 +11,16 @@ from tallyhouse.model.export import verify
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.values import to_json
 from tallyhouse.wire.api import IssueToken, RevokeToken
-from tests.web.api import JOB, ROUND, ROUNDS, Api, events
+from tests.web.api import ANY_STATE, JOB, ROUND, ROUNDS, Api, events, until
 
 EVENTS = JOB + "/events"
 IDLE = {"handler": "nobody", "aggregate": {"type": "sum"}, "fanout": 1, "deadline": 0.02}
 
 
-def test_every_operation_answers_as_it_is_described(api, crew, client):
+NEED_A_STORE = {"put_blob", "get_blob", "get_blob_value"}  # see tests/transfers
+
+
+def test_every_operation_answers_as_it_is_described(api, crew, client, shared):
     crew.hire(lambda task, number: task.input["n"] + number, count=4)
     name = "essays/é %2F {x}?#"
     spec = IDLE | {"handler": crew.handler, "fanout": 4, "deadline": 5, "quorum": 1, "keep_values": True}
@@ -53,9 +56,9 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert verify(api("GET", ROUND + "/export", job=name, round=1)) == ["digest", "contributors", "result"]
     assert verify(api("GET", ROUND + "/export", job=name, round=1, contributors="false")) == ["digest"]
 
-    assert api("GET", "/v1/live", handler=crew.handler)["count"] == 4
+    until(lambda: api("GET", "/v1/live", handler=crew.handler)["count"] == 4)
     assert api("GET", "/v1/live", handler=crew.handler, tags=["a", "b"], detail="true")["count"] == 0
-    assert api("GET", "/v1/capacity", handler=crew.handler)["workers"] == 4
+    until(lambda: api("GET", "/v1/capacity", handler=crew.handler)["workers"] == 4)
     api("GET", "/v1/capacity", expect=400, tags=[str(n) for n in range(limits.TAGS + 1)])
     assert len(api("GET", "/v1/status")["nodes"]) == 3
     assert name in [each["name"] for each in api("GET", "/v1/jobs")]
@@ -73,7 +76,7 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert api("GET", JOB, job=name)["sealed"] == api("DELETE", JOB, job=name)["sealed"] == 2
     api("GET", ROUNDS, expect=404, job=name)
 
-    api("PUT", JOB, {"spec": IDLE}, job=name)
+    api("PUT", JOB, {"spec": IDLE}, headers=ANY_STATE, job=name)
     api("GET", JOB + "/latest-short", expect=404, job=name)
     api("POST", ROUNDS, {"input": 0}, job=name, wait=10)
     assert api("GET", JOB + "/latest-short", job=name)["round"] == 1
@@ -88,13 +91,20 @@ def test_every_operation_answers_as_it_is_described(api, crew, client):
     assert len(api("POST", JOB + "/answers", {}, job=name)["seals"]) == 3
     api("POST", JOB + "/answers", {"cursor": "1-2-x"}, 400, job=name)
     assert verify(api("GET", ROUND + "/export", job=name, round=3, contributors="false")) == ["digest"]
+    assert api("POST", JOB + "/trim", {"before_round": 3}, job=name)["trimmed"] == 2
+    table = api("GET", JOB + "/table", job=name)
+    assert ([row["round"] for row in table["rows"]], table["expired"]) == ([3], 2)
+    assert api("GET", ROUND + "/timeline", job=name, round=3)["workers"] < 60
+    assert name in api("GET", "/v1/du")["jobs"]
+    (admin := Api(shared, "admin"))("PATCH", "/v1/cluster", {"team_max_bytes": None})
     described = {each["operationId"] for path in api.described["paths"].values() for each in path.values()}
-    assert api.answered == described
+    assert "--store" in api("POST", JOB + "/blobs", b"abc", 413, job=name)["message"]
+    assert api.answered | admin.answered == described - NEED_A_STORE
 
 
 def test_a_batch_is_answered_round_by_round_and_is_safe_to_repeat(api, crew):
     crew.hire(lambda task, _: len(task.input), count=1, slots=64)
-    job, path = crew.job(th.Sum(), fanout=1), JOB + "/batch"
+    job, path = crew.job(th.Sum(), fanout=1, deadline=30), JOB + "/batch"
     rounds = [{"key": f"k{n}", "input": "x" * n} for n in range(256)]
     for _ in range(2):
         assert api("POST", path, {"rounds": rounds}, job=job.name)["rounds"] == list(range(1, 257))
@@ -127,7 +137,7 @@ def test_each_operation_needs_the_role_that_it_names(shared):
     callers = {role: Api(shared, role) for role in ("worker", "reader")}
     for path, operations in callers["reader"].described["paths"].items():
         for method, operation in operations.items():
-            arguments = {p["name"]: 1 for p in operation["parameters"] if p["required"]}
+            arguments = {p["name"]: 1 for p in operation["parameters"] if p["in"] == "path"}
             for (role,) in (scheme["token"] for scheme in operation["security"]):
                 ask = method.upper(), path, b"{}"
                 for header in "", "Bearer nonsense", "Basic " + callers["reader"].token:
@@ -136,7 +146,7 @@ def test_each_operation_needs_the_role_that_it_names(shared):
                 status, _ = callers["reader"].send(*ask, **arguments)
                 assert (
                     (status == 403)
-                    == (role == "submitter")
+                    == (role != "reader")
                     == (method != "get" and not path.endswith("/answers"))
                 )
 
@@ -163,7 +173,7 @@ def test_a_name_follows_a_recreated_job_and_an_id_does_not(shared, api):
     old = api("PUT", JOB, {"spec": IDLE}, job="again")["id"]
     api("POST", ROUNDS, {"input": 1}, job="again", wait=5)
     other("DELETE", JOB, job="again")
-    other("PUT", JOB, {"spec": IDLE}, job="again")
+    other("PUT", JOB, {"spec": IDLE}, headers=ANY_STATE, job="again")
     assert api("POST", ROUNDS, {"input": 1}, job="again")["round"] == 1
     api("GET", ROUNDS, expect=404, job="again", id=old)
     api("DELETE", JOB, expect=404, job="again", id=old)
@@ -181,7 +191,11 @@ def test_a_revoked_token_ends_its_stream_and_is_refused(shared, client):
     assert next(stream) == (None, None, None)
     client.call(RevokeToken(id="gone"), None)
     assert list(stream) == [
-        ("error", None, {"error": "Unauthorized", "message": "the token gone has been revoked"})
+        (
+            "error",
+            None,
+            {"error": "Unauthorized", "message": "the token gone has been revoked, or has expired"},
+        )
     ]
     api("GET", "/v1/live", expect=401)
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tallyhouse as th
-from tallyhouse.model.seal_totals import add_to
+from tallyhouse.histograms import add_to
 from tests.web.api import Api, until
 from tests.web.browser import CHROMIUM, open_tab
 
@@ -16,12 +16,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.skipif(not CHROMIUM, reason="no Chro
 
 MARKUP = "<img src=x onerror=alert(1)></td>&amp;"
 BOX = "document.querySelector('%s').getBoundingClientRect()"
-REDRAW_MS = """{
-    const began = performance.now();
-    document.getElementById("filter").dispatchEvent(new Event("input"));
-    document.body.offsetHeight;
-    performance.now() - began;
-}"""
+REDRAW = "document.getElementById('filter').dispatchEvent(new Event('input')); document.body.offsetHeight"
 
 
 @pytest.fixture(scope="module")
@@ -94,7 +89,7 @@ def test_it_explains_the_worst_of_500_jobs_and_keeps_users_text_as_text(shared, 
     for series in "median", "slowest":
         until(lambda series=series: tab.run(f"document.querySelector('#times .line.{series}') !== null"))
     until(lambda: tab.text("#nodes").count("leader") == 3)
-    assert min(tab.run(REDRAW_MS) for _ in range(5)) < 100
+    assert min(tab.cpu_seconds(REDRAW) for _ in range(5)) < 0.1
     tab.screenshot(tmp_path / "dashboard.png")
 
     tab.type("#filter", "STEAD")
@@ -124,13 +119,14 @@ def test_one_click_shows_a_rare_short_round_and_a_swipe_picks_nothing(shared, cl
         return 1
 
     crew.hire(answer, count=2, slots=16)
-    rare, sound = (crew.job(th.Sum(), fanout=2, attempts=1) for _ in range(2))
+    rare, sound = (crew.job(th.Sum(), fanout=2, deadline=30) for _ in range(2))
     list(rare.map({str(number): number for number in range(200)}, retry=False))
     sound.submit(0, key="of the other job").result(10)
     sign_in(tab, Api(shared, "reader"))
     until(lambda: f"{crew.handler} (any) 2 32 32 0" in " ".join(tab.text("#pools").split()))
     tab.type("#filter", crew.handler)
     until(lambda: "Key: 199" in tab.text("#round"))
+    until(lambda: tab.text("#jobs tbody tr:last-child td:nth-child(3)") == "1")  # the other job's seal
 
     tab.click("#jobs button.link")
     until(lambda: tab.text("#round .message") == "ValueError: the third is unreadable")

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import threading
 import time
+from collections import Counter
 
 import pytest
 
@@ -180,3 +181,19 @@ def test_the_end_of_a_last_reply_has_as_long_as_any_part_to_be_read(api, monkeyp
     monkeypatch.setattr(connection.Connection, "cut_in", lambda self, s: waits.append(s) or real(self, s))
     api("GET", "/v1/live")
     until(lambda: waits[-1] == exchange.UNREAD_S)
+
+
+def test_a_jobs_streams_share_one_call_and_one_rendering_for_each_seal(api, crew, monkeypatch):
+    def counting(work, name):
+        return lambda *arguments: counts.update([name]) or work(*arguments)
+
+    job, router, counts = crew.job(th.Sum(), deadline=0.01), api.site.front.router, Counter()
+    with contextlib.ExitStack() as stack:
+        streams = [events(stack.enter_context(api("GET", JOB + "/events", job=job.name))) for _ in range(100)]
+        assert {next(stream) for stream in streams} == {(None, None, None)}
+        monkeypatch.setattr(router, "leader", counting(router.leader, "calls"))
+        monkeypatch.setattr(seals, "_json", counting(seals._json, "renderings"))
+        for number in 1, 2, 3:
+            job.submit(0)
+            assert {next(filter(any, stream))[2]["round"] for stream in streams} == {number}
+    assert counts["renderings"] == 3 and counts["calls"] <= 6

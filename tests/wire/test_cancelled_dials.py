@@ -7,8 +7,9 @@ import time
 import pytest
 import uvloop
 
-from tallyhouse.wire.frames import frame
-from tallyhouse.wire.transport.link import READY, Greeting, Handler, Link, dial
+from tallyhouse.formats.numbers import CLIENT_PROTOCOL, OWN_RELEASE
+from tallyhouse.wire.frames import frame_of
+from tallyhouse.wire.transport.link import READY, Greeting, Handler, Link, Ready, dial
 
 
 class Keeper(Handler):
@@ -27,7 +28,7 @@ def welcome(listener):
     with contextlib.suppress(OSError), listener.accept()[0] as peer:
         peer.settimeout(5)
         while peer.recv(4096):
-            peer.sendall(frame(READY))
+            peer.sendall(frame_of(READY, Ready(CLIENT_PROTOCOL, OWN_RELEASE)))
 
 
 @pytest.mark.parametrize("turns", range(4))

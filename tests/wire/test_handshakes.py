@@ -19,7 +19,6 @@ from tallyhouse.relay.core import Relay
 from tallyhouse.relay.metrics import listen_for_scrapes, serve_metrics
 from tallyhouse.web import connection, server
 from tallyhouse.web.connection import Connections
-from tallyhouse.web.stalls import Stalls
 from tallyhouse.wire.transport import link, preamble
 from tests.relay.bench import LINK_HELLO
 
@@ -54,9 +53,7 @@ def test_one_handshake_too_many_pushes_out_the_oldest(port, tmp_path, monkeypatc
     async def main():
         if port == "http":
             web = object.__new__(server.Web)
-            web.site = SimpleNamespace(
-                front=SimpleNamespace(config=config), connections=Connections(), stalls=Stalls()
-            )
+            web.site = SimpleNamespace(front=SimpleNamespace(config=config), connections=Connections())
             listener = await web.listen(where)
         else:
             listener = await link.listen(where, config.server_tls(), None)

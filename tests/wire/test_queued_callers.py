@@ -49,3 +49,14 @@ def test_a_silent_handshake_is_awaited_only_for_the_time_given(port, monkeypatch
     served.poll(10.1)
     assert served.queued_since(10.3, 0.25) == served.queued_since(10.4, 1.8) == 10.0
     assert served.queued_since(10.4, 0.25) == served.queued_since(12.0, 1.8) == inf
+
+
+def test_a_read_leaves_handshakes_for_later_and_their_callers_count_as_queued(port):
+    served, call = port
+    served.read(10.0)
+    call()
+    served.read(10.1)
+    served.shake_hands(until=-inf)
+    assert served.has_handshakes and served.queued_since(10.1, 0.0) == 10.0
+    served.shake_hands(until=inf)
+    assert not served.has_handshakes and served.queued_since(10.1, 1.8) == 10.0

@@ -127,6 +127,15 @@ def test_small_writes_stay_behind_a_large_one(port):
     assert not port.sockets.busy
 
 
+@pytest.mark.parametrize("port", ["plain"], indirect=True)
+def test_a_large_write_is_sent_from_where_it_lies(port, monkeypatch):
+    monkeypatch.delattr(module.Backlog, "next_piece")  # which copies
+    client, slot = port.connect()
+    data = bytes(range(251)) * 40_000
+    port.sockets.write(Spans.of([(slot, data)]))
+    assert port.serving(receive, client, len(data)) == data
+
+
 def test_small_writes_that_overfill_the_socket_arrive_whole_and_in_order(port):
     client, slot = port.connect()
     pieces = [bytes([index % 251]) * 4000 for index in range(3000)]

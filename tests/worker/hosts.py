@@ -7,6 +7,7 @@ import textwrap
 import threading
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import tallyhouse as th
 
@@ -17,6 +18,11 @@ def eventually(condition, timeout=10):
         assert time.monotonic() < end, "the condition never held"
         time.sleep(0.01)
     return found
+
+
+def known_live(read):
+    """The count is unknown, and has no details, for a moment after any pause of the machine."""
+    return eventually(lambda: (live := read()).count is not None and [live])[0]
 
 
 def job_for(client, workers, **settings):
@@ -53,15 +59,25 @@ def running(*command):
             process.kill()
 
 
-def script(profile, body, options="", prefix=(), last="worker.run()"):
+def script(profile, body, options="", prefix=(), first="", last="worker.run()"):
     """A worker in a process of its own, which prints each outcome as `state round reason`."""
     source = (
-        "import asyncio, ctypes, os, sys, time, tallyhouse as th\n"
+        f"{first}import asyncio, ctypes, os, sys, time, tallyhouse as th\n"
         f"worker = th.Worker(sys.argv[1], {options})\n"
         "worker.on_outcome(lambda o: print(o.state, o.round, o.reason, flush=True))\n"
         f"{textwrap.dedent(body)}\n{textwrap.dedent(last)}"
     )
     return running(*prefix, sys.executable, "-c", source, profile)
+
+
+def program_of(make, *arguments, **options):
+    """Runs the worker that a test module's function makes, in a program of its own, as isolation needs."""
+    source = (
+        f"import sys; sys.path.append({str(Path(__file__).parents[2])!r})\n"
+        f"from {make.__module__} import {make.__name__} as make\n"
+        f"make(*{list(map(str, arguments))}, **{options}).run()"
+    )
+    return running(sys.executable, "-c", source)
 
 
 def leader_of(client, group):

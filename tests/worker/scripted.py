@@ -1,5 +1,6 @@
 """A gateway's frames, and a gateway that a test drives by hand over a real socket."""
 
+import select
 import socket
 import struct
 import threading
@@ -65,6 +66,12 @@ def rows(data):
     return [row for kind, _, payload in frames(data) for row in rows_in(kind, payload)]
 
 
+def has_hung_up(connection):
+    poll = select.poll()
+    poll.register(connection, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 class Gateway:
     def __init__(self):
         self.listener = socket.create_server(("127.0.0.1", 0))
@@ -79,7 +86,7 @@ class Gateway:
 
     def accept(self, reply=None):
         self.hang_up()
-        connection, _ = self.listener.accept()
+        connection = self._waiting_connection()
         connection.settimeout(10)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._splitter, self._frames, self._rows = Splitter(4 << 20), deque(), deque()
@@ -128,6 +135,14 @@ class Gateway:
         self._closed.set()
         self.hang_up()
         self.listener.close()
+
+    def _waiting_connection(self):
+        """A worker that has had no welcome for 0.9 s hangs up, and dials again."""
+        connection, _ = self.listener.accept()
+        while has_hung_up(connection):
+            connection.close()
+            connection, _ = self.listener.accept()
+        return connection
 
     def _beat(self):
         while not self._closed.wait(timers.GATEWAY_BEAT_S):

@@ -4,6 +4,7 @@ import textwrap
 
 import pytest
 
+from tallyhouse import values
 from tests.worker.test_own_modules import program
 
 LIBRARY = """
@@ -94,6 +95,7 @@ plain = library.score
 library.score = functools.wraps(plain)(lambda: plain() + 4)
 """
 HOLDER = "import library\nclass Judge: ...\njudge = Judge()\njudge.client = library.Client()"
+EXPORTS = "1 + 4 * hasattr(own.library, '_exporter')"
 
 # The module `own`, what the script then does, and the handler's answer to the input "x".
 CHANGES = {
@@ -132,7 +134,7 @@ CHANGES = {
     ),
     "a library's client": (
         HOLDER,
-        "own.judge.client = own.library.Client(5)\nown.judge.client._fd = 9",
+        "own.judge.client = own.library.Client(5)",
         "own.judge.client.ask()",
     ),
     "a patched library": ("", "import math\nmath.isqrt = lambda _: 5", "math.isqrt(1)"),
@@ -164,9 +166,9 @@ CHANGES = {
         "def never(): library.set_up(0)",
         "library.score() + 4",
     ),
-    "a call that only writes a file": (
-        "",
-        "import library\nlibrary.download(sys.argv[1] + '.txt')",
+    "a call that only writes a file, once": (
+        "import tallyhouse as th",
+        "import library\nif not own.th.is_isolated(): library.download(sys.argv[1] + '.txt')",
         "library.score() * int(open(sys.argv[1] + '.txt').read())",
     ),
     "a library's object that the script holds": (
@@ -178,11 +180,6 @@ CHANGES = {
         "",
         "import library\nfrom library import header\nlibrary.headers = {'score': 5}",
         "header()",
-    ),
-    "a header that the import appends": (
-        "log = open('HOME/log', 'a')\nlog.write('head')",
-        "own.log.flush()",
-        "print(file=own.log, flush=True) or len(open(own.log.name).read())",
     ),
     "a hash that the program never took": ("", "", "hash(task.input) * 0 + 5"),
     "a call to a library": ("import library", "own.library.set_up(5)", "own.library.score()"),
@@ -211,16 +208,11 @@ CHANGES = {
         "library.config['score'] * (library.config['pid'] == library.PID == os.getpid())",
     ),
     "a class that a library made on demand": ("", "import library\nlibrary.make()", "library.score() + 4"),
-    "no cache of addresses": ("", "import library\nlibrary.by_id = {1 << 47: 1}", "library.by_id or 5"),
+    "a cache by address": ("", "import library\nlibrary.by_id = {1 << 47: 5}", "library.by_id[1 << 47]"),
     "a registry of Python's": (
         "",
         "import mimetypes\nmimetypes.add_type('a/bcd', '.zzz')",
         "len(mimetypes.guess_type('a.zzz')[0])",
-    ),
-    "a library's logger": (
-        "import library\nlogger = library.Logger()",
-        "own.logger.add('HOME/log')\nown.logger._sinks[0].write('head')",
-        "print(file=own.logger._sinks[0]) or len(open('HOME/log').read())",
     ),
     "a script's client": ("", "import library\nclient = library.Proxy(library.Client(5))", "client.ask()"),
     "a client's weak proxy": (
@@ -236,7 +228,7 @@ CHANGES = {
     "a script's held lock and event": (
         "",
         "import threading\nlock, ready = threading.Lock(), threading.Event()\nlock.acquire(), ready.set()",
-        "5 * lock.acquire(False) * ready.wait(0)",
+        "5 * lock.locked() * ready.wait(0)",
     ),
     "a script's pool and thread's own": ("", LOCAL, "local.n + pool.submit(lambda: local.n).result()"),
     "a script's msgspec class": ("", STRUCT, "msgspec.json.decode(GRADE, type=Grade).score"),
@@ -247,6 +239,31 @@ CHANGES = {
     ),
     "the limit of csv": ("", "import csv\ncsv.field_size_limit(5)", "csv.field_size_limit()"),
     "NumPy's errors": ("", "import numpy\nnumpy.seterr(all='raise')", "len(numpy.geterr()['divide'])"),
+    "native state": (
+        "import sqlite3\ndata = sqlite3.connect(':memory:')",
+        "own.data.execute('pragma user_version = 5')",
+        "own.data.execute('pragma user_version').fetchone()[0]",
+    ),
+    "a thread that a call makes": ("import library", "from library import start\nstart()", EXPORTS),
+    "a thread that a hook makes": ("import library", "worker.on_start(lambda: own.library.start())", EXPORTS),
+    "a thread that a hook leads to": (
+        "import library\ndef configure(): library.start()",
+        "worker.on_start(lambda: own.configure())",
+        EXPORTS,
+    ),
+    "a thread that `exec` makes": ("import library", "exec('own.library.start()')", EXPORTS),
+    "a library's native function": ("", "import pyarrow\npyarrow.set_cpu_count(5)", "pyarrow.cpu_count()"),
+    "a native registry": (
+        "",
+        "import csv\ncsv.register_dialect('a')",
+        "1 + 4 * ('a' in csv.list_dialects())",
+    ),
+    "hashes of text": ("", "scores = {hash(each): 5 for each in 'xy'}", "scores.get(hash(task.input), 1)"),
+    "a connection that is found by name": (
+        "class Judge: store_x = None",
+        "import sqlite3\nown.Judge.store_x = sqlite3.connect(':memory:')",
+        "getattr(own.Judge, 'store_' + task.input).execute('select 5').fetchone()[0]",
+    ),
 }
 
 
@@ -283,85 +300,20 @@ def test_a_module_that_a_function_imports_from_a_bare_folder_has_its_values(gate
     assert answer_after(gateway, profile, own, change, "own.score()") == 5
 
 
-HASHED = "", "scores = {hash(each): 5 for each in 'xy'}", "scores.get(hash(task.input), 1)"
-HOOK = "per_process=True"
-# As above, and then what the error says.
-REFUSED = {
-    "native state": (
-        "import sqlite3\ndata = sqlite3.connect(':memory:')",
-        "own.data.execute('pragma user_version = 5')",
-        "own.data.execute('pragma user_version').fetchone()[0]",
-        ["`own.data`", HOOK],
-    ),
-    "a call in the script": (
-        "import library",
-        "from library import start\nstart(\n    *[],\n)",
-        "own.library.score()",
-        ["`start(...)`", "main.py, line 6", "`library._exporter`, which holds a thread", HOOK],
-    ),
-    "a call that is a hook": (
-        "import library",
-        "worker.on_start(lambda: own.library.start())",
-        "own.library.score()",
-        ["`own.library.start(...)`", HOOK],
-    ),
-    "a call that a hook leads to": (
-        "def configure():\n    import library\n    library.start()",
-        "from library import score\nworker.on_start(lambda: own.configure())",
-        "score()",
-        ["`library.start(...)`", "own.py, line 3", HOOK],
-    ),
-    "a call in a notebook's earlier cell": (
-        LAZY,
-        "import library\nexec('library.start()')\n_ih = ['', 'library.start()', 'worker.run()']",
-        "own.score()",
-        ["cell 1", HOOK],
-    ),
-    "a library's native function": (
-        "",
-        "import pyarrow\npyarrow.set_cpu_count(5)",
-        "pyarrow.cpu_count()",
-        ["`pyarrow.set_cpu_count(...)`", HOOK],
-    ),
-    "a native registry of Python's": (
-        "",
-        "import csv\ncsv.register_dialect('a')",
-        "csv.list_dialects()",
-        ["`csv.register_dialect(...)`", HOOK],
-    ),
-    "hashes of text": (*HASHED, ["main.py, line 5", "PYTHONHASHSEED=0"]),
-}
-
-
-@pytest.mark.parametrize("what", REFUSED)
-def test_what_no_copy_carries_is_refused_with_its_cure(profile, monkeypatch, what):
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
-    *case, said = REFUSED[what]
-    with changed(profile, *case) as process:
-        error = process.communicate(timeout=20)[1]
-    assert [each for each in said if each not in error.partition("cannot start")[2]] == []
-
-
 @pytest.mark.parametrize(
-    ("change", "answer", "said"),
+    ("own", "change", "log"),
     [
-        ("library.set_up(5)", "5", "`library.set_up(...)`"),
-        ("kept = library.start(), library.set_up(1)\nlibrary.n = 5", "library.n", "`library._exporter`"),
+        ("log = open('HOME/log', 'a')\nlog.write('head')", "own.log.flush()", "own.log"),
         (
-            "import pyarrow\nsys.modules['library.native'] = pyarrow.lib\nlibrary.set_up(5)",
-            "library.score()",
-            "`library.set_up(...)`",
+            "import library\nlogger = library.Logger()",
+            "own.logger.add('HOME/log')\nprint(end='head', file=own.logger._sinks[0], flush=True)",
+            "own.logger._sinks[0]",
         ),
     ],
 )
-def test_what_may_be_set_up_and_is_not_copied_is_logged(gateway, profile, change, answer, said):
-    with changed(profile, "", f"import library\n{change}", answer) as process:
-        gateway.accept()
-        assert gateway.ask(1)[1] == 5
-        process.terminate()
-        assert f"get nothing from {said}" in process.communicate(timeout=20)[1]
-
-
-def test_hashes_agree_once_their_seed_is_fixed(gateway, profile, monkeypatch):
-    monkeypatch.setenv("PYTHONHASHSEED", "0")
-    assert answer_after(gateway, profile, *HASHED) == 5
+def test_what_set_up_appends_is_appended_by_each_process(gateway, profile, own, change, log):
+    answer = f"print(file={log}, flush=True) or open('HOME/log').read()"
+    assert values.decode(answer_after(gateway, profile, own, change, answer)) in (
+        "headhead\n",
+        "headheadhead\n",
+    )

@@ -150,19 +150,22 @@ def test_a_process_that_is_still_loading_outlives_its_cancelled_task(gateway, pr
     body = f"worker.command('h', {[sys.executable, '-c', f'import os, sys, time{os.linesep}{load}{OBEY}']})"
     if kind == "hook":
         body = f"""
-parent = os.getpid()
-worker.on_start(lambda: os.getpid() == parent or exec({load!r}), per_process=True)
-worker.handler("h", isolate=True)(lambda task: os.getpid() * (task.round == 2))
+worker.on_start(lambda: os.path.exists('{go}.slow') and exec({load!r}))
+worker.handler("h", isolate=True)(lambda task: os.getpid() if task.round == 2 else os._exit(1))
 """
     with script(profile, body, "slots=1") as process:
         gateway.accept()
-        first = [process.stderr.readline()] if kind == "hook" else []  # it loads ahead of any task
+        if kind == "hook":  # its first process has loaded by now
+            go.with_suffix(".slow").touch()
+            gateway.ask(9)
         gateway.send(tasks(1, input="#" * size))
-        loading, *_younger_spare = map(int, [*first, process.stderr.readline()])
+        loading = {int(process.stderr.readline())}
         gateway.send(outcomes(Code.CANCELLED, 1))
-        eventually(lambda: gateway.frame()[1] == 1)
+        eventually(lambda: gateway.frame()[1] == 1 + (kind == "hook"))
+        loading |= {each.pid for each in psutil.Process(*loading).parent().children()}  # with a spare
         go.touch()
-        assert gateway.ask(2, "say(value=os.getpid())")[1] == loading
+        assert gateway.ask(2, "say(value=os.getpid())")[1] in loading
+        assert not any(map(gone, loading))
 
 
 @pytest.mark.parametrize("then", ["ready", "drained", "killed"])
@@ -173,8 +176,9 @@ def test_a_worker_connects_only_once_it_can_start_processes(gateway, profile, th
 
     body = """
         stop = "import os, signal; print(os.getpid(), flush=True); os.kill(os.getpid(), signal.SIGSTOP)"
-        os.environ["PYTHONPATH"] = os.path.dirname(sys.argv[1])
-        open(os.environ["PYTHONPATH"] + "/sitecustomize.py", "w").write(stop)
+        if not th.is_isolated():
+            os.environ["PYTHONPATH"] = os.path.dirname(sys.argv[1])
+            open(os.environ["PYTHONPATH"] + "/sitecustomize.py", "w").write(stop)
         worker.handler("h", isolate=True)(lambda task: 1)
     """
     with script(profile, body) as process, ExitStack() as cleanup:
@@ -219,7 +223,8 @@ def test_a_terminal_does_not_stop_an_isolated_handler(gateway, profile):
     ours, theirs = pty.openpty()
     body = f"""
         import subprocess
-        os.login_tty(os.open({os.ttyname(theirs)!r}, os.O_RDWR))
+        if not th.is_isolated():
+            os.login_tty(os.open({os.ttyname(theirs)!r}, os.O_RDWR))
         worker.handler("h", isolate=True)(lambda task: subprocess.run(["stty", "echo"]).returncode)
     """
     try:
@@ -229,3 +234,18 @@ def test_a_terminal_does_not_stop_an_isolated_handler(gateway, profile):
     finally:
         os.close(ours)
         os.close(theirs)
+
+
+@pytest.mark.parametrize("kind", ["command", "isolated"])
+def test_a_task_waits_while_the_system_allows_no_more_processes(gateway, profile, kind):
+    """Descriptors run out here, since a limit on processes does not bind root."""
+    register = f"command('h', {[sys.executable, '-c', OBEY]})"
+    if kind == "isolated":
+        register = "handler('h', isolate=True)(lambda task: time.sleep(0.5) or 1)"
+    with script(profile, f"worker.{register}") as process:
+        gateway.accept()
+        worker = psutil.Process(process.pid)
+        worker.rlimit(psutil.RLIMIT_NOFILE, (worker.num_fds() + 6,) * 2)
+        gateway.send(tasks(*range(1, 9), input="time.sleep(0.5); say(value=1)", remaining_ms=30_000))
+        assert [gateway.row()[1:] for _ in range(8)] == [(values.INT, 1)] * 8
+        assert "Too many open files" in process.stderr.readline()

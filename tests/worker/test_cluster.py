@@ -19,7 +19,7 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.local import LocalCluster
 from tallyhouse.wire.api import CountLive, Live
-from tests.worker.hosts import eventually, job_for, running, script, serving
+from tests.worker.hosts import eventually, job_for, known_live, running, script, serving
 from tests.worker.misbehaving import misbehave
 from tests.worker.proxy import impatient_proxy
 
@@ -29,11 +29,23 @@ JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 AS_PID_1 = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
 
 
-def fleet(profile, count, handler, isolate=False):
+def fleet(profile, count, handler):
     workers = [th.Worker(profile, name=f"w{index}") for index in range(count)]
     for worker in workers:
-        worker.handler("h", isolate=isolate)(handler)
+        worker.handler("h")(handler)
     return workers
+
+
+ISOLATED_FLEET = f"""
+sys.path.append({str(Path(__file__).parent)!r})
+from misbehaving import misbehave
+async def main():
+    workers = [th.Worker(sys.argv[1], name=f"w{{index}}") for index in range(10)]
+    for worker in workers:
+        worker.handler("h", isolate=True)(misbehave)
+    await asyncio.gather(*(worker.serve() for worker in workers))
+asyncio.run(main())
+"""
 
 
 async def misbehave_async(task):
@@ -50,8 +62,9 @@ def test_failures_are_bounded_data_and_the_worker_goes_on(cluster, client, handl
         "exit": "SystemExit",
         "unencodable": "cannot encode",
     }
-    with serving(*fleet(cluster.profile("worker"), 10, handler, isolate)):
-        job = job_for(client, 10, deadline=1)
+    profile = cluster.profile("worker")
+    with script(profile, ISOLATED_FLEET, last="") if isolate else serving(*fleet(profile, 10, handler)):
+        job = job_for(client, 10, deadline=8)
         if isolate:  # two cores cannot start 40 processes within the deadline
             warm_up = client.job("warm-up", handler="h", aggregate=th.Sum(), fanout=10, quorum=1, deadline=30)
             assert {each.result(30).value for each in [warm_up.submit("fine") for _ in signs]} == {10}
@@ -97,7 +110,7 @@ def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s)
             2,
             2,
         )
-        assert counts == {2} if isolate else 0 in counts
+        assert counts - {None} == {2} if isolate else 0 in counts
         eventually(lambda: client.live().count == 2, timeout=2)
         for process in (one, two):
             process.terminate()
@@ -110,28 +123,42 @@ def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s)
 def test_sigterm_drains(cluster, client, pid_1):
     if pid_1 and not (shutil.which("unshare") and subprocess.run([*AS_PID_1, "true"]).returncode == 0):
         pytest.skip("needs PID namespaces")
-    body = "worker.handler('h')(lambda task: print(os.getpid(), flush=True) or time.sleep({}) or 1)"
-    options = {"options": "grace=2", "prefix": AS_PID_1 if pid_1 else ()}
+    # The first exit hook runs last. Only Python's own teardown follows, which can take a second more.
+    hook = "import atexit; atexit.register(lambda: print(time.monotonic()))\n"
+    body = """
+        @worker.handler("h")
+        def grade(task):
+            print(os.getpid(), flush=True)
+            while not task.draining:
+                time.sleep(0.01)
+            print("draining", flush=True)
+            time.sleep({})
+            return 1
+    """
+    options = {"options": "grace=2", "prefix": AS_PID_1 if pid_1 else (), "first": hook}
     profile = cluster.profile("worker")
     with (
-        script(profile, body.format(1), **options) as quick,
+        script(profile, body.format(0.3), **options) as quick,
         script(profile, body.format(99), **options) as stuck,
     ):
         job = job_for(client, 2, deadline=3)
         first = job.submit(0)
         for process in (quick, stuck):
             assert process.stdout.readline() == f"{1 if pid_1 else process.pid}\n"
-        time.sleep(0.2)
-        for process in map(psutil.Process, (quick.pid, stuck.pid)):
-            (process.children()[0] if pid_1 else process).terminate()
+        workers = [psutil.Process(process.pid) for process in (quick, stuck)]
+        workers = [worker.children()[0] for worker in workers] if pid_1 else workers
         signalled = time.monotonic()
+        for worker in workers:
+            worker.terminate()
+        assert quick.stdout.readline() == stuck.stdout.readline() == "draining\n"
         time.sleep(0.1)
         second = job.submit(1)
         assert (quick.wait(5), stuck.wait(5)) == (0, 0)
-        assert time.monotonic() - signalled < 2
-        assert (quick.stdout.read(), stuck.stdout.read()) == ("counted 1 None\n", "refused None cancelled\n")
+        (counted, quick_end), (refused, stuck_end) = (each.stdout.readlines() for each in (quick, stuck))
+        assert (counted, refused) == ("counted 1 None\n", "refused None cancelled\n")
+        assert float(quick_end) - signalled < 2 and 1 <= float(stuck_end) - signalled < 2
     assert (first.result(10).value, first.result().record.owed, second.result(10).fresh) == (1, 0, 0)
-    counters = client.call(CountLive(detail=True), Live).counters
+    counters = known_live(lambda: client.call(CountLive(detail=True), Live)).counters
     assert (counters["drained"], counters.get("lost", 0)) == (2, 0)
 
 
@@ -238,4 +265,4 @@ def test_a_handler_may_fork(cluster, client):
     with script(cluster.profile("worker"), body):
         job = job_for(client, 1)
         assert [job.submit(n).result(10).value for n in (3, 4)] == [3, 4]
-        assert client.live().count == 1
+        assert known_live(client.live).count == 1

@@ -7,7 +7,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.wire import worker as wire
-from tests.worker.hosts import job_for, serving
+from tests.worker.hosts import job_for, script, serving
 
 ITEMS, ODD_ONE = 12, 5
 ECHO = """
@@ -80,3 +80,19 @@ def test_a_process_that_is_used_once_finishes_its_work_and_its_reply_stands(gate
         gateway.accept()
         assert gateway.ask(1, 7) == (values.INT, 7)
         assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "'\"' + 'x' * 2_000_000 + '\"'",
+        "'\"' + 'x' * 9_000_000 + '\"'",
+        *(f"'[' * {n} + ']' * {n}" for n in (700, 9000)),
+    ],
+)
+def test_a_reply_that_is_too_large_is_told_from_a_failure(gateway, profile, value):
+    program = f"input(); print('{{\"task_id\": 1, \"value\": ' + {value} + '}}', flush=True); input()"
+    with script(profile, f"worker.command('h', {[sys.executable, '-c', program]})"):
+        gateway.accept()
+        kind, text = gateway.ask(1)
+    assert kind == wire.ERROR and text.startswith(wire.OVERSIZE_TEXTS)

@@ -148,7 +148,8 @@ def test_frames_and_unanswered_results_stay_within_the_limits():
 
 def test_results_that_cannot_be_sent_become_errors():
     kind, _, text = results.of_value(bytes(limits.VALUE_BYTES - 4))
-    assert (kind, text) == (wire.ERROR, b"TooLarge: the result is 1,048,577 bytes; the limit is 1,048,576")
+    limit = b"the limit is 1,048,576 unless the cluster has a --store"
+    assert (kind, text) == (wire.ERROR, b"TooLarge: the result is 1,048,577 bytes; " + limit)
     assert results.of_value(object())[2].startswith(b"TypeError: cannot encode")
     text = results.of_text(wire.ERROR, "\ud800" + "é" * 5000 + "end")[2]
     assert len(text) <= limits.ERROR_BYTES

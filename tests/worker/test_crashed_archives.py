@@ -3,6 +3,7 @@
 import os
 import signal
 import tarfile
+import time
 import zipfile
 from contextlib import suppress
 
@@ -74,6 +75,14 @@ def test_it_is_closed_as_the_last_finished_task_left_it(gateway, profile, kind, 
         gateway.send(tasks(3, input="last", remaining_ms=1400, expires_ms=1500))
         eventually(lambda: is_let_go(launcher))
         assert KINDS[kind][2](profile.with_name("archive"))[:2] == ["a", "b"]
+
+
+def test_a_spare_that_has_loaded_takes_no_task_from_the_process_that_has_the_archive(gateway, profile):
+    with writing(profile, "tar", "pass"):
+        gateway.accept()
+        pid = gateway.ask(1, "a")[1]
+        time.sleep(3)  # for the spare
+        assert gateway.ask(2, "b")[1] == pid
 
 
 def test_a_kill_between_tasks_loses_nothing(gateway, profile):

@@ -11,7 +11,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
-from tests.worker.hosts import eventually, job_for, running, script, serving
+from tests.worker.hosts import eventually, job_for, known_live, running, script, serving
 from tests.worker.scripted import outcomes, tasks
 
 pytestmark = pytest.mark.slow
@@ -299,7 +299,7 @@ def test_a_child_that_imports_the_script_is_no_worker(cluster, client, tmp_path,
     with running(sys.executable, tmp_path / "judge.py") as process:
         try:
             assert job_for(client, 1, deadline=30).submit(0).result(40).value == 7
-            assert client.live(handler="h").count == 1
+            assert known_live(lambda: client.live(handler="h")).count == 1
         finally:
             for child in psutil.Process(process.pid).children(recursive=True):
                 child.kill()

@@ -28,6 +28,7 @@ from tests.worker.test_worker import worker_of
 
 
 @pytest.mark.slow
+@pytest.mark.timed(alone=True)  # each turn at the GIL also waits for a core
 def test_heartbeats_go_on_while_every_slot_computes(gateway, profile):
     body = """
         import threading
@@ -154,6 +155,8 @@ def test_a_commands_large_input_is_written_in_steps_between_which_other_threads_
     task = SimpleNamespace(job="j", key="é", round=1, seat=0, seed=1, remaining=2.5, input=np.arange(1e4) / 7)
     task.offer, task.draining = SimpleNamespace(input=values.encode(task.input)), False
     task.ticket, task.attempt, task.meta, task.saved = b"", 1, {}, None
+    task.host, task.has_files = SimpleNamespace(has_store=False), False
+    task.source, task.asked_bytes = None, len(task.offer.input)
     steps = count()
     sys.setprofile(lambda *_: next(steps))
     try:

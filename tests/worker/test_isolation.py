@@ -1,4 +1,4 @@
-"""Isolated handlers get what was loaded, and never share a connection, a file position or a random stream."""
+"""Isolated handlers have what set-up loads, and share no connection, file position or random stream."""
 
 import socketserver
 import threading
@@ -11,6 +11,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse import values
 from tests.worker.hosts import job_for, script
+from tests.worker.scripted import tasks
 
 pytestmark = pytest.mark.slow
 
@@ -141,17 +142,16 @@ def test_each_item_gets_its_own_answer(cluster, client, body, kind, opened):
 
 @pytest.mark.parametrize("name", TWO_WAY)
 @pytest.mark.parametrize("opened", [IN_HOOK, AT_IMPORT])
-def test_what_the_worker_opened_for_the_handler_is_refused_at_the_start(cluster, name, opened):
+def test_each_process_opens_its_own_wherever_set_up_does(cluster, client, name, opened):
+    body = TWO_WAY[name]
     if name == "asyncio" and opened == AT_IMPORT:
-        opened = "asyncio.new_event_loop().run_until_complete(connect())"
-    with model(LineModel) as where, isolated(cluster, TWO_WAY[name], where, opened) as process:
-        error = process.communicate(timeout=20)[1]
-    assert process.returncode == 1
-    assert "Invalid: the isolated handler 'h' cannot start: it uses `" in error
-    assert "per_process=True" in error
+        opened = "loop = asyncio.new_event_loop(); loop.run_until_complete(connect())"
+        opened += "; worker.run = lambda: loop.run_until_complete(worker.serve())"
+    with model(LineModel) as where, isolated(cluster, body, where, opened):
+        assert [seal.value for seal in ask_all(client)] == list(range(ITEMS))
 
 
-@pytest.mark.parametrize("per_process", [None, True])
+@pytest.mark.parametrize("per_process", [False, True])
 def test_no_two_tasks_draw_alike(cluster, client, per_process):
     body = f"""
         import gc, random, numpy as np
@@ -169,7 +169,7 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
 
         @worker.handler("h", isolate=True)
         def draw(task):
-            time.sleep(0.02)
+            time.sleep(0.1)
             spawned = fresh.spawn(1)[0], np.random.default_rng(sequence.spawn(1)[0])
             streams = at_import, fresh, seeded, *spawned, plain, random, np.random
             return [os.getpid(), legacy.normal(), *(stream.random() for stream in streams)]
@@ -182,33 +182,28 @@ def test_no_two_tasks_draw_alike(cluster, client, per_process):
     assert [len(set(stream)) for stream in draws] == [ITEMS] * 9
 
 
-def test_only_the_hooks_that_ask_for_it_run_again_and_a_failure_costs_one_task(gateway, profile):
+def test_every_hook_runs_again_in_order_and_a_failure_costs_no_task(gateway, profile):
     body = """
-        import socket
-        ran, parent = [], os.getpid()
+        ran = []
 
         @worker.on_start(per_process=True)
         def connect():
-            if os.getpid() != parent and not os.path.exists(sys.argv[1] + ".up"):
+            if os.path.exists(sys.argv[1] + ".down"):
                 raise OSError("the model is down")
             ran.append("connect")
-            globals().update(b=socket.socketpair())
 
         worker.on_start(lambda: ran.append("load"))
-
-        @worker.on_start(per_process=False)
-        def download():
-            ran.append("download")
-            globals().update(a=socket.socketpair())
-
-        worker.handler("h", isolate=True)(lambda task: ran)
+        worker.on_start(lambda: ran.append("download"), per_process=False)
+        worker.handler("h", isolate=True)(lambda task: os._exit(1) if task.input else ran)
     """
-    with script(profile, body):
+    with script(profile, body) as process:
         gateway.accept()
-        assert b"the model is down" in gateway.ask(1)[1]
-        profile.with_suffix(".toml.up").touch()
-        for origin in 2, 3:
-            assert values.decode(gateway.ask(origin)[1]) == ["load", "download", "connect"]
+        profile.with_suffix(".toml.down").touch()
+        gateway.ask(1, "crash")
+        gateway.send(tasks(2, remaining_ms=30_000))
+        assert "OSError: the model is down\n" in iter(process.stderr.readline, "")
+        profile.with_suffix(".toml.down").unlink()
+        assert values.decode(gateway.row()[2]) == ["connect", "load", "download"]
 
 
 def test_no_line_of_a_shared_log_is_lost_or_repeated(cluster, client, tmp_path):

@@ -9,7 +9,7 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import values
-from tests.worker.hosts import eventually, script, serving
+from tests.worker.hosts import eventually, program_of, script
 from tests.worker.scripted import tasks
 from tests.worker.test_worker import gone
 
@@ -65,8 +65,7 @@ print(json.dumps({"value": [task["draining"], True]}))
 """
 
 
-@pytest.mark.parametrize("kind", ["async", "plain", "isolated", "command"])
-def test_a_running_task_sees_its_worker_drain(gateway, tmp_path, kind):
+def draining_worker(profile, kind):
     def plain(task):
         before = task.draining
         os.mkdir(task.input)
@@ -77,14 +76,19 @@ def test_a_running_task_sees_its_worker_drain(gateway, tmp_path, kind):
     async def awaited(task):
         return await asyncio.to_thread(plain, task)
 
-    worker = th.Worker(gateway.profile)
+    worker = th.Worker(profile)
     if kind == "command":
         worker.command("h", [sys.executable, "-c", COMMAND])
     else:
         worker.handler("h", isolate=kind == "isolated")(awaited if kind == "async" else plain)
-    with serving(worker):
+    return worker
+
+
+@pytest.mark.parametrize("kind", ["async", "plain", "isolated", "command"])
+def test_a_running_task_sees_its_worker_drain(gateway, profile, tmp_path, kind):
+    with program_of(draining_worker, profile, kind) as process:
         gateway.accept()
         gateway.send(tasks(1, input=str(tmp_path / "begun"), remaining_ms=30_000))
         eventually((tmp_path / "begun").exists)
-        worker.drain()
+        process.terminate()
         assert values.decode(gateway.row()[2]) == [False, True]

@@ -17,8 +17,7 @@ for task in map(json.loads, sys.stdin):
     print(json.dumps({"task_id": task["task_id"], "value": 1}), flush=True)
 """
 ISOLATED = """
-parent = os.getpid()
-worker.on_start(lambda: os.getpid() == parent or time.sleep(3), per_process=True)
+worker.on_start(lambda: th.is_isolated() and time.sleep(3))
 worker.handler("h", isolate=True)(lambda task: time.sleep(task.input) or 1)
 """
 

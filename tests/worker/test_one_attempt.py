@@ -33,7 +33,7 @@ def test_a_command_that_a_drain_ends_runs_again_only_if_its_job_allows(
     body = f"worker.command('h', {[sys.executable, '-c', PROGRAM, str(runs)]})"
     with script(cluster.profile("worker"), body) as process:
         pending = job_for(client, 1, attempts=attempts, deadline=10).submit(0)
-        program = psutil.Process(int(process.stderr.readline()))
+        program = psutil.Process(next(int(line) for line in process.stderr if line.strip().isdigit()))
         process.terminate()
         program.terminate()
         assert pending.result(20).status == status

@@ -90,42 +90,45 @@ def test_a_changed_object_is_one_object_wherever_it_was_imported(gateway, profil
 
 
 @pytest.mark.parametrize("change", ["judge.configure()", "judge.client = socket.socket()"])
-def test_a_client_that_the_program_has_replaced_is_refused(profile, change):
-    judge = "import socket\nclient = socket.socket()\nworker.handler('h', isolate=True)(lambda task: client)"
-    if "configure" in change:
-        judge += "\ndef configure():\n    global client\n    client = socket.socket()"
-    with program(profile, f"import judge, socket\n{change}\njudge.worker.run()", judge=judge) as process:
-        assert "it uses `judge.client`" in process.communicate(timeout=20)[1]
+def test_a_client_that_the_program_has_replaced_is_the_new_one(gateway, profile, change):
+    judge = """
+        import socket
+        first = client = socket.socket()
+        worker.handler("h", isolate=True)(lambda task: int(client is not first))
+        def configure():
+            global client
+            client = socket.socket()
+    """
+    with program(profile, f"import judge, socket\n{change}\njudge.worker.run()", judge=judge):
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 1)
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "import socket; thing = []; worker.on_start(lambda: thing.append(socket.socket()))",
+        "thing = None; worker.on_start(lambda: globals().update(thing=open('HOME/log')))",
+        "import socket; thing = socket.socket(socket.AF_UNIX).connect_ex('HOME/log')",
+        "import queue; thing = {'a': queue.SimpleQueue()}",
+        "import multiprocessing; thing = multiprocessing.Lock()",
+        "thing = 1; worker.handler('h', isolate=True)(lambda task: 1); worker.run()",
+    ],
+)
+def test_an_import_may_make_what_no_copy_could_carry(gateway, profile, setup):
+    profile.with_name("log").write_text("kept\n")
+    with program(profile, judge=f"{setup}\nworker.handler('h', isolate=True)(lambda task: int(bool(thing)))"):
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, 1)
 
 
 @pytest.mark.parametrize(
     ("setup", "said"),
     [
-        (
-            "import socket; thing = []; worker.on_start(lambda: thing.append(socket.socket()))",
-            "`judge.thing`",
-        ),
-        ("thing = open('HOME/log', 'w'); print('kept', file=thing, flush=True)", "would empty or delete"),
-        (
-            "thing = logging.FileHandler('HOME/log', 'w'); thing.stream.write('kept\\n')",
-            "would empty or delete",
-        ),
-        (
-            "thing = None; worker.on_start(lambda: globals().update(thing=open('HOME/log')))",
-            "`judge.thing`",
-        ),
-        (
-            "import socket; thing = socket.socket(socket.AF_UNIX).connect_ex('HOME/log')",
-            "would repeat its call",
-        ),
-        ("thing = open('HOME/log', 'r+')", "`judge.thing`"),
-        ("import queue; thing = {'a': queue.SimpleQueue()}", "`judge.thing.a`, which holds a queue"),
-        ("import multiprocessing; thing = multiprocessing.Lock()", "multiprocessing.Manager()"),
-        ("thing = 1; worker.handler('g', isolate=True)(lambda task: 1); worker.run()", "starts a worker"),
-        (
-            "thing = os.getsid(0) == os.getpid() and os._exit(3)",
-            "code 3",
-        ),
+        ("thing = open('HOME/log', 'w'); print('kept', file=thing, flush=True)", "would empty"),
+        ("thing = logging.FileHandler('HOME/log', 'w'); thing.stream.write('kept\\n')", "would empty"),
+        ("thing = open('HOME/log', 'r+')", "would write over"),
+        ("thing = os.getsid(0) == os.getpid() and os._exit(3)", "code 3"),
     ],
 )
 def test_an_import_that_would_lose_something_is_refused_at_the_start(profile, setup, said):

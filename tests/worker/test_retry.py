@@ -8,9 +8,11 @@ import pytest
 
 import tallyhouse as th
 from tallyhouse import limits
+from tallyhouse.transfers.store import StoreDown
 from tallyhouse.wire import worker as wire
-from tests.worker.hosts import job_for, serving
-from tests.worker.scripted import tasks
+from tallyhouse.wire.objects import OUTAGE
+from tests.worker.hosts import job_for, program_of, serving
+from tests.worker.scripted import outcomes, tasks
 
 KINDS = ["async", "plain", "isolated", "command"]
 PROGRAM = """
@@ -56,7 +58,7 @@ def test_a_task_runs_again_while_the_deadline_allows(cluster, client, tmp_path, 
         seal = job.submit({"runs": str(tmp_path / str(key)), **order}, key=key).result(20)
         return seal, list(map(json.loads, (tmp_path / str(key)).read_text().split()))
 
-    with serving(worker_of(cluster.profile("worker"), kind)):
+    with program_of(worker_of, cluster.profile("worker"), kind):
         job = job_for(client, 1, aggregate=th.Collect(), deadline=4)
         seal, runs = ask(None, failures=2, after=0.2)
         assert (seal.status, seal.value[0].item, len(runs)) == ("complete", None, 3)
@@ -88,7 +90,33 @@ def test_a_bad_wait_is_refused(make):
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_task_has_its_rounds_key(cluster, client, tmp_path, kind):
     order = {"runs": str(tmp_path / "runs"), "failures": 0, "after": 0}
-    with serving(worker_of(cluster.profile("worker"), kind)):
+    with program_of(worker_of, cluster.profile("worker"), kind):
         job = job_for(client, 1, aggregate=th.Collect(), deadline=10)
         keys = ["essay 7", None, "é" * limits.NAME_CHARS]
         assert [job.submit(order, key=key).result(20).value[0].item for key in keys] == keys
+
+
+def misses_the_store(task):
+    raise StoreDown(f"{OUTAGE}: 503")
+
+
+def test_a_task_that_misses_the_store_with_no_time_to_try_again_keeps_its_seat(gateway):
+    worker = th.Worker(gateway.profile, grace=100)
+    worker.handler("h")(misses_the_store)
+    with serving(worker):
+        gateway.accept()
+        gateway.send(tasks(1, remaining_ms=500, expires_ms=300_000))
+        _, kind, text = gateway.row()
+        assert kind == wire.RETRYING and OUTAGE.encode() in text
+        worker.drain()
+        assert gateway.row() == (1, wire.RELEASED, 0)
+
+
+def test_such_a_task_ends_once_no_round_could_take_its_result(gateway):
+    worker = th.Worker(gateway.profile)
+    worker.handler("h")(misses_the_store)
+    with serving(worker):
+        gateway.accept()
+        gateway.send(tasks(1, remaining_ms=100, expires_ms=100))
+        assert gateway.row_after_retries()[1] in (wire.ERROR, wire.RELEASED)
+        gateway.send(outcomes(1, 1))

@@ -5,6 +5,7 @@ then any other files, each under `--- its path`. One with a file `refused` must 
 """
 
 import re
+import select
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -72,7 +73,10 @@ def test_isolation_changes_no_answer(gateway, profile, name):
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_what_cannot_be_made_alike_is_refused_at_the_start(profile, name):
+def test_set_up_that_cannot_repeat_is_refused_at_the_start(gateway, profile, monkeypatch, name):
+    monkeypatch.setenv("PYTHONHASHSEED", "0")
     with started(profile, name) as process:
-        error = process.communicate(timeout=60)[1].partition("cannot start")[2]
-    assert PROGRAMS[name][1]["refused"].strip() in error and "per_process=True" in error
+        error = process.communicate(timeout=20)[1].partition("cannot start")[2]
+    assert not select.select([gateway.listener], [], [], 0)[0]
+    assert all("kept" in log.read_text() for log in profile.parent.rglob("main.py.log"))
+    assert PROGRAMS[name][1]["refused"].strip() in error and "if not th.is_isolated():" in error

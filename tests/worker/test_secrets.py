@@ -25,8 +25,8 @@ from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.worker.redaction import redact, redact_lines
 from tallyhouse.worker.results import of_exception, of_text, of_value
-from tests.worker.hosts import eventually, job_for, running, serving
-from tests.worker.scripted import pack, tasks, welcome
+from tests.worker.hosts import eventually, job_for, program_of, running, serving
+from tests.worker.scripted import has_hung_up, pack, tasks, welcome
 
 JS_WORKER = Path(__file__).parents[2] / "examples/worker.js"
 BODY = "Zq7x" * 9
@@ -161,18 +161,24 @@ async def leak_async(task):
     leak(task)
 
 
+def leaking_worker(profile):
+    worker = th.Worker(profile)
+    worker.add_secret("from-a-vault")
+    for name, handler in LEAKS.items():
+        worker.handler(name, isolate=name == "isolated")(handler)
+    return worker
+
+
+LEAKS = {"plain": leak, "async": leak_async, "isolated": leak}
+
+
 def test_no_credential_reaches_a_seal(cluster, client, monkeypatch, tmp_path):
     monkeypatch.setenv("JUDGE_SECRET", PLAIN)
     token = load_profile(cluster.profile("worker")).token
     (tmp_path / "text").write_text(f"401 for {token}, {PLAIN}, from-a-vault, sk-{BODY} at db://a:hunter2@db")
-    worker = th.Worker(cluster.profile("worker"))
-    worker.add_secret("from-a-vault")
-    handlers = {"plain": leak, "async": leak_async, "isolated": leak}
-    for name, handler in handlers.items():
-        worker.handler(name, isolate=name == "isolated")(handler)
-    with serving(worker):
+    with program_of(leaking_worker, cluster.profile("worker")):
         client.wait_for_workers(1, timeout=20)
-        for name in handlers:
+        for name in LEAKS:
             job = client.job(name, handler=name, aggregate=th.Sum(), fanout=1, deadline=5)
             seal = job.submit({"path": str(tmp_path / "text"), "abstain": False}).result(20)
             assert seal.record.errors[0].endswith(
@@ -282,7 +288,9 @@ def greeting(host, certificate, folder):
     (folder / "host.pem").write_text("".join(certificate))
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(folder / "host.pem")
-    with suppress(ssl.SSLError, ConnectionError), context.wrap_socket(host.accept()[0], True) as secured:
+    while has_hung_up(caller := host.accept()[0]):  # it gave up while the test was writing a file
+        caller.close()
+    with suppress(ssl.SSLError, ConnectionError), context.wrap_socket(caller, True) as secured:
         return secured.recv(4096)
     return b""
 

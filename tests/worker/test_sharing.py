@@ -1,88 +1,87 @@
 """What an isolated handler uses either works, or is refused with advice. Nothing is lost in silence."""
 
-import asyncio
 import bz2
 import gzip
 import lzma
 import sys
 import zipfile
 import zlib
-from concurrent import futures
 from operator import ne
-from types import SimpleNamespace
 
+import psutil
 import pytest
 
-import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.wire import worker as wire
 from tests.worker.hosts import eventually, running, script
-from tests.worker.test_worker import worker_of
+from tests.worker.scripted import tasks
 
-ADVICE = "@worker.on_start(per_process=True)"
+ADVICE = "if not th.is_isolated():"
 
 
 def isolated(profile, setup, answer, **options):
     return script(profile, f"{setup}\nworker.handler('h', isolate=True)(lambda task: {answer})", **options)
 
 
-UNSHAREABLE = {
-    "open(path, 'w')": "the open file",
-    "open(sys.argv[1])": "the open file",  # of which cloudpickle would send a copy
-    "gzip.open(path, 'wt')": "the open file",
-    "{'deep': [csv.writer(open(path, 'w'))]}": "cannot be pickled",
-    "pyarrow.csv.CSVWriter(pyarrow.output_stream(path), pyarrow.schema([]))": "cannot be pickled",
-    "queue.SimpleQueue()": "a queue",
-    "queue.Queue()": "a queue",
-    "asyncio.Queue()": "a queue",
-    "gzip.open(path, 'at')": "the open file",
-    "threading.Thread()": "a thread",
-    "futures.ProcessPoolExecutor()": "a pool",
-    "multiprocessing.Queue()": "a multiprocessing Queue",
-    "multiprocessing.Pipe()": "a multiprocessing Connection",
-    "multiprocessing.Value('i')": "a multiprocessing",
-    "multiprocessing.RawValue('i')": "a multiprocessing",
-    "numpy.memmap(path, mode='w+', shape=9)[2:]": "mapped memory",
-    "numpy.frombuffer(multiprocessing.RawArray('d', 9))": "a multiprocessing",
-}
+IMPORTS = """
+import asyncio, csv, gzip, multiprocessing, numpy, pyarrow.csv, queue, threading
+from concurrent import futures
+path = sys.argv[1] + ".file"
+"""
+EMPTYING = [
+    "open(path, 'w')",
+    "gzip.open(path, 'wt')",
+    "{'deep': [csv.writer(open(path, 'w'))]}",
+    "numpy.memmap(path, mode='w+', shape=9)[2:]",
+]
+REPEATABLE = [
+    "open(sys.argv[1])",
+    "pyarrow.csv.CSVWriter(pyarrow.output_stream(f'{path}.{os.getpid()}'), pyarrow.schema([]))",
+    "queue.SimpleQueue()",
+    "queue.Queue()",
+    "asyncio.Queue()",
+    "gzip.open(path, 'at')",
+    "threading.Thread()",
+    "futures.ProcessPoolExecutor()",
+    "multiprocessing.Queue()",
+    "multiprocessing.Pipe()",
+    "multiprocessing.Value('i')",
+    "multiprocessing.RawValue('i')",
+    "numpy.frombuffer(multiprocessing.RawArray('d', 9))",
+    "bytes(3 << 20)",
+]
 
 
-@pytest.mark.parametrize("made", UNSHAREABLE)
-def test_what_cannot_be_shared_is_refused_at_the_start_by_name(gateway, tmp_path, made):
-    space = {"path": str(tmp_path / "file"), "sys": SimpleNamespace(argv=["", __file__])}
-    exec("import asyncio, csv, gzip, msgspec, multiprocessing, numpy, pyarrow.csv, queue, threading", space)
-    thing = eval(made, space | {"futures": futures})
-    with pytest.raises(th.Invalid, match="handler 'h' cannot start: it uses `thing`") as refusal:
-        asyncio.run(worker_of(gateway, lambda task: thing, isolate=True).serve())
-    assert UNSHAREABLE[made] in str(refusal.value) and ADVICE in str(refusal.value)
+@pytest.mark.parametrize("made", EMPTYING)
+def test_what_would_empty_a_file_is_refused_at_the_start_by_line(profile, made):
+    with isolated(profile, f"{IMPORTS}thing = {made}", "thing") as process:
+        error = process.communicate(timeout=20)[1].partition("handler 'h' cannot start")[2]
+    assert f"would empty {profile}.file, at line 8" in error and ADVICE in error
+
+
+def test_each_process_makes_its_own_of_what_cannot_be_shared(gateway, profile):
+    setup = f"""{IMPORTS}things = [{", ".join(REPEATABLE)}]
+kinds = lambda task: [type(each).__name__ for each in things]
+worker.handler("plain")(kinds)"""
+    with isolated(profile, setup, "kinds(task)", options="slots=1000"):
+        gateway.accept()
+        answer = gateway.ask(1)
+        gateway.send(tasks(2, handler="plain"))
+        assert gateway.row()[1:] == answer and len(values.decode(answer[1])) == len(REPEATABLE)
 
 
 @pytest.mark.parametrize("opening", ["os.openpty()[0]", "os.eventfd(9)", "os.pipe()[1]"])
-def test_a_hooks_bare_descriptor_is_refused_at_the_start(profile, opening):
-    setup = f"worker.on_start(lambda: globals().update(end={opening}))"
-    with isolated(profile, setup, "os.write(end, bytes(8))") as process:
-        error = process.communicate(timeout=10)[1]
-    assert (process.returncode, "it uses `end`" in error, "per_process=True" in error) == (1, True, True)
-
-
-def test_no_descriptor_of_the_workers_is_another_file_in_a_process(gateway, profile):
-    with isolated(profile, "ends = [os.openpty()[0] for _ in range(8)]", "os.write(ends[task.input], b'1')"):
+def test_a_bare_descriptor_is_the_processs_own(gateway, profile, opening):
+    setup = f"first = {opening}\nworker.on_start(lambda: globals().update(end={opening}))"
+    with isolated(profile, setup, "os.write(first, bytes(8)) + os.write(end, bytes(8))"):
         gateway.accept()
-        assert all(ADVICE in gateway.ask(at + 1, at)[1].decode() for at in range(8))
+        assert [gateway.ask(origin) for origin in (1, 2)] == [(values.INT, 16)] * 2
 
 
-def test_what_the_handler_does_not_use_is_no_matter(gateway, profile):
-    setup = """
-import multiprocessing
-vars(os).pop("memfd_create", None)
-items, log = multiprocessing.Queue(), open(sys.argv[1] + ".log", "w")
-print("the script ran", flush=True)
-"""
-    with isolated(profile, setup, "7") as process:
+def test_a_python_without_memfd_will_do(gateway, profile):
+    with isolated(profile, "vars(os).pop('memfd_create', None)", "7"):
         gateway.accept()
         assert gateway.ask(1) == (values.INT, 7)
-        process.terminate()
-        assert process.communicate(timeout=10)[0].count("the script ran") == 1
 
 
 def test_processes_share_no_native_generator(gateway, profile):
@@ -156,28 +155,32 @@ worker.run()
         assert b'judge.py", line 5, in grade\n    return 1 / 0' in gateway.ask(1)[1]
 
 
-def test_arrays_that_a_hook_loaded_are_shared_until_written(gateway, profile):
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "items = multiprocessing.Manager().Queue()",
+        "worker.on_start(lambda: globals().update(items=multiprocessing.Manager().Queue()))",
+    ],
+)
+def test_a_managers_queue_that_would_not_reach_the_worker_is_refused(profile, setup):
+    with isolated(profile, f"import multiprocessing\n{setup}", "items.put('arrived')") as process:
+        error = process.communicate(timeout=20)[1].partition("handler 'h' cannot start")[2]
+    assert "a multiprocessing manager of its own, at line" in error and ADVICE in error
+
+
+def test_a_managers_queue_reaches_the_worker_by_its_address(gateway, profile):
     setup = """
-import numpy, psutil
-worker.on_start(lambda: globals().update(weights=numpy.ones(100 << 20, "u1")))
-"""
-    answer = "weights.put(0, 2) or [int(weights.sum()), psutil.Process().memory_full_info().uss]"
-    with isolated(profile, setup, answer):
-        gateway.accept()
-        total, own_bytes = values.decode(gateway.ask(1)[1])
-    assert total == (100 << 20) + 1 and own_bytes < 50 << 20
-
-
-def test_data_that_is_too_large_to_copy_to_every_process_is_refused(gateway):
-    model = bytes(3 << 20)
-    with pytest.raises(th.Invalid, match=r"3 MiB .* each of 1001 processes .*per_process=True"):
-        asyncio.run(worker_of(gateway, lambda task: len(model), isolate=True, slots=1000).serve())
-
-
-def test_a_managers_queue_reaches_the_worker(gateway, profile):
-    setup = """
-import multiprocessing
-items = multiprocessing.Manager().Queue()
+import multiprocessing.managers, queue
+with multiprocessing.Manager() as passing:
+    passing.list()
+worker.on_start(lambda: globals().update(own=multiprocessing.Manager().list()), per_process=True)
+shared = queue.Queue()
+def the_queue(): return shared
+class Shared(multiprocessing.managers.BaseManager): ...
+Shared.register("items", the_queue)
+manager = Shared(sys.argv[1] + ".socket", b"key", ctx=multiprocessing.get_context("fork"))
+manager.connect() if th.is_isolated() else manager.start()
+items = manager.items()
 worker.on_outcome(lambda _: print(items.get(), flush=True) or worker.drain())
 """
     with isolated(profile, setup, "items.put('arrived')") as process:
@@ -186,13 +189,24 @@ worker.on_outcome(lambda _: print(items.get(), flush=True) or worker.drain())
         assert "arrived" in process.communicate(timeout=20)[0]
 
 
-def test_records_reach_the_workers_log_whole_though_their_process_crashes(gateway, profile, tmp_path):
+def test_a_hook_may_load_only_in_the_processes(gateway, profile):
+    setup = """
+import numpy
+worker.on_start(lambda: th.is_isolated() and globals().update(weights=numpy.ones(100 << 20, "u1")))
+"""
+    with isolated(profile, setup, "weights.put(0, 2) or int(weights.sum())") as process:
+        gateway.accept()
+        assert gateway.ask(1) == (values.INT, (100 << 20) + 1)
+        assert psutil.Process(process.pid).memory_info().rss < 100 << 20
+
+
+def test_records_reach_the_log_whole_though_their_process_crashes(gateway, profile, tmp_path):
     setup = f"""
 import logging
-logging.basicConfig(filename="{tmp_path}/log", filemode="w", level="INFO", format="%(who)s %(message)s")
+logging.basicConfig(filename="{tmp_path}/log", level="INFO", format="%(who)s %(message)s")
 log = logging.LoggerAdapter(logging.getLogger("judge"), dict(who="me"))
 log.logger.addFilter(lambda record: "private" not in record.getMessage())
-log.info("loaded")
+th.is_isolated() or log.info("loaded")
 def grade():
     log.debug("too low"), log.info("private"), log.info("%s", "x" * 500_000)
     try:
@@ -218,7 +232,7 @@ import logging.handlers, multiprocessing, queue
 records, log = {queue}, logging.getLogger("audit")
 logging.handlers.QueueListener(records, logging.FileHandler({str(tmp_path / "log")!r})).start()
 log.addHandler(logging.handlers.QueueHandler(records))
-worker.on_start(lambda: log.error("loaded") or time.sleep(0.2))
+worker.on_start(lambda: th.is_isolated() or log.error("loaded") or time.sleep(0.2))
 """
     with isolated(profile, setup, "log.error(task.input)"):
         gateway.accept()
@@ -244,10 +258,11 @@ def start():
     assert READERS[module]((tmp_path / str(pid)).read_bytes()) == b"ab"
 
 
-def test_a_drain_closes_a_processs_own_files_and_runs_only_its_own_exit_hooks(gateway, profile, tmp_path):
+def test_a_drain_closes_a_processs_own_files_and_runs_its_exit_hooks(gateway, profile, tmp_path):
     setup = f"""
 import atexit, gzip, zipfile
-atexit.register(print, "the worker ends")
+if not th.is_isolated():
+    atexit.register(print, "the worker ends")
 def save(text):
     global log, archive
     log, archive = gzip.open("{tmp_path}/log", "wt"), zipfile.ZipFile("{tmp_path}/zip", "w")
@@ -298,7 +313,8 @@ def add(*_):
     worker.add_secret("new-\\"s\\u00e9cret")
     open(sys.argv[1] + ".added", "w").close()
 signal.signal(signal.SIGUSR1, add)
-parent = os.getpid()
+import psutil
+parent = psutil.Process().parent().ppid()
 def leak(asked):
     if asked != "before the task":
         os.kill(parent, signal.SIGUSR1)
@@ -339,7 +355,7 @@ import logging.handlers, threading
 from concurrent.futures import ThreadPoolExecutor
 log = logging.getLogger("audit")
 log.addHandler(logging.handlers.MemoryHandler(100, 99, logging.FileHandler("{tmp_path}/log")))
-log.error("worker")
+th.is_isolated() or log.error("worker")
 @worker.on_start(per_process=True)
 def start():
     global file, pool

@@ -1,11 +1,13 @@
 """A real Worker on real sockets, against a gateway that the test drives."""
 
 import asyncio
+import gc
 import os
 import signal
 import sys
 import threading
 import time
+import weakref
 from contextlib import suppress
 
 import numpy as np
@@ -17,13 +19,13 @@ from tallyhouse import values
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
-from tests.worker.hosts import eventually, script, serving
+from tests.worker.hosts import eventually, program_of, script, serving
 from tests.worker.scripted import outcomes, pack, tasks
 
 
-def worker_of(gateway, handler, isolate=False, **options):
+def worker_of(gateway, handler, **options):
     worker = th.Worker(gateway.profile, **options)
-    worker.handler("h", isolate=isolate)(handler)
+    worker.handler("h")(handler)
     return worker
 
 
@@ -45,21 +47,29 @@ async def awaited(task):
     return plain(task)
 
 
-@pytest.mark.parametrize("isolate", [False, True])
-@pytest.mark.parametrize("handler", [plain, awaited, lambda task: awaited(task)])
-def test_every_kind_of_handler_sees_the_same_task(gateway, handler, isolate):
-    worker, told = worker_of(gateway, handler, isolate), []
+HANDLERS = {"plain": plain, "async": awaited, "wrapped": lambda task: awaited(task)}
+
+
+def telling_worker(profile, kind, isolate):
+    worker = th.Worker(profile)
+    worker.handler("h", isolate=isolate)(HANDLERS[kind])
     worker.on_outcome(lambda _: 1 / 0)
-    worker.on_outcome(told.append)
-    with serving(worker):
+    worker.on_outcome(lambda outcome: print(outcome, flush=True))
+    return worker
+
+
+@pytest.mark.parametrize("isolate", [False, True])
+@pytest.mark.parametrize("kind", HANDLERS)
+def test_every_kind_of_handler_sees_the_same_task(gateway, profile, kind, isolate):
+    with program_of(telling_worker, profile, kind, isolate=isolate) as process:
         gateway.accept()
         asked_at = time.monotonic()
         *seen, remaining = values.decode(gateway.ask(3, b"x")[1])
         assert seen == [b"x", "job", 3, 0, 731142923]
         assert max(0, 2 - (time.monotonic() - asked_at)) <= remaining <= 2
         assert gateway.ask(4, "abstain") == (wire.ABSTAINED, b"not my field")
-        eventually(lambda: len(told) == 2)
-    assert told[0] == th.Outcome("job", 3, 0, "counted", 3)
+        told = [process.stdout.readline() for _ in range(2)]
+    assert told[0] == f"{th.Outcome('job', 3, 0, 'counted', 3)}\n" and "origin=4" in told[1]
 
 
 def test_heartbeats_go_on_while_an_async_handler_blocks_the_loop(gateway, caplog):
@@ -131,29 +141,38 @@ def test_a_slot_is_free_only_once_its_code_has_stopped(gateway, kind):
         assert (gateway.frame()[1], was_cancelled) == (2, [True])
 
 
-def test_an_isolated_handler_gets_start_up_state_and_survives_crashes(gateway):
+def crashing_worker(profile):
     loaded = []
 
     def handler(task):
         if task.input == "crash":
             os.kill(os.getpid(), signal.SIGKILL)
-        time.sleep(task.input or 0)
+        if task.input:
+            print("began", flush=True)
+            time.sleep(task.input)
         return [*loaded, os.getpid(), np.random.random()]
 
-    worker = worker_of(gateway, handler, isolate=True)
+    worker = th.Worker(profile)
+    worker.handler("h", isolate=True)(handler)
     worker.on_start(lambda: loaded.append("model"))
-    with serving(worker):
+    return worker
+
+
+def test_an_isolated_handler_gets_start_up_state_and_survives_crashes(gateway, profile):
+    with program_of(crashing_worker, profile) as process:
         gateway.accept()
         model, first, draw = values.decode(gateway.ask(1)[1])
-        assert (model, first != os.getpid()) == ("model", True)
+        assert (model, first != process.pid) == ("model", True)
         assert b"died of signal 9" in gateway.ask(2, "crash")[1]
         _, second, other_draw = values.decode(gateway.ask(3)[1])
         assert draw != other_draw
         gateway.send(tasks(4, input=60))
-        time.sleep(0.3)
+        assert process.stdout.readline() == "began\n"
         gateway.send(outcomes(Code.CANCELLED, 4))
         eventually(lambda: gone(second))
         third = values.decode(gateway.ask(5)[1])[1]
+        process.terminate()
+        assert process.wait(10) == 0
     assert gone(third)
 
 
@@ -270,3 +289,21 @@ def test_a_task_sent_ahead_waits_for_its_start(gateway):
         sent = time.monotonic()
         gateway.send(tasks(1, start_ms=80))
         assert gateway.row()[2] - sent > 0.075
+
+
+def test_an_async_task_leaves_nothing_for_the_collector(gateway):
+    ran = []
+
+    async def handler(task):
+        ran.append(weakref.ref(asyncio.current_task()))
+        return 1
+
+    gc.disable()
+    try:
+        with serving(worker_of(gateway, handler)):
+            gateway.accept()
+            gateway.send(tasks(1))
+            gateway.row()
+            eventually(lambda: ran[0]() is None)
+    finally:
+        gc.enable()

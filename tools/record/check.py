@@ -9,15 +9,25 @@ from pathlib import Path
 import check_calls
 import check_closing
 import check_cluster
+import check_features
 import check_seals
 import check_seats
+import check_stages
 from plants import PLANTS
 from record import Record, read_events
 
 
 def checked(folder, events):
     rec = Record(folder, events)
-    for module in check_seals, check_seats, check_closing, check_calls, check_cluster:
+    for module in (
+        check_seals,
+        check_seats,
+        check_closing,
+        check_calls,
+        check_stages,
+        check_features,
+        check_cluster,
+    ):
         for check in module.CHECKS:
             check(rec)
     return rec

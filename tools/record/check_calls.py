@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 
+from check_seals import is_unasked
 from record import grouped
 
 ALLOWED = {
@@ -26,9 +27,15 @@ def errors(rec):
             or (error == "NotFound" and rec.called(j, ["delete"], call["t"]))
         ):
             continue
+        if error == "Unavailable" and rec.options.get("store") and rec.faults_in(call["t0"], call["t"]):
+            continue
         if error == "Conflict" and any(rec.settings(j, "version")):
             continue
         if error == "Expired" and call["op"] == "answer" and "brief" in j:  # its key's round was nearly due
+            continue
+        if (
+            error == "Expired" and "brief" in j and rec.faults_in(call["t0"], call["t"])
+        ):  # it outlasted `keep`
             continue
         if call["op"] == "reread":  # a fault may have held it up for longer than the job's `keep`
             if not rec.faults_in(call["t"] - 2, call["t"]):
@@ -101,7 +108,7 @@ def submits(rec):
             if was_refused and c["i"] != c["key"] and rounds_of[c["i"], None]:
                 rec.flag("J9 C12 a refused input ran", c["t"], c)
         # A queued input runs under the version that its job has by then, which may have graded it before.
-        may_repeat = rec.jobs[j]["standing"] or "versions" in j
+        may_repeat = rec.jobs[j]["standing"] or "versions" in j or rec.jobs[j].get("source")
         for (i, _), numbers in () if may_repeat else rounds_of.items():
             earlier = [rec.seals[j, r] for r in sorted(numbers)[:-1]]
             if i != "same" and any(s["status"] == "complete" or not s["key"] for s in earlier):
@@ -180,7 +187,7 @@ def maps(rec):
 
 def changes(rec):
     for j, seals in rec.seals_of.items():
-        started = [s for s in seals if not s["cancelled"] and not rec.stood_still(s["start"] - 1, s["end"])]
+        started = [s for s in seals if not is_unasked(s) and not rec.stood_still(s["start"] - 1, s["end"])]
         turns = sorted(rec.calls[j, "pause"] + rec.calls[j, "resume"], key=lambda c: c["t0"])
         for a, b in itertools.pairwise([*turns, {"t0": float("inf")}]):
             for s in started if a["op"] == "pause" and not a["err"] else ():

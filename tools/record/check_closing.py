@@ -2,8 +2,9 @@
 
 import itertools
 
-from check_seals import share, story
-from check_seats import NEWS_S, SEAT_TERMS, absences, steady_seals
+from check_seals import NEWS_S, UPLOAD_S, share, story
+from check_seats import SEAT_TERMS, absences, steady_seals
+from payloads import has_stored_results
 
 TERMS = *SEAT_TERMS, "close", "late", "late_share", "version"
 
@@ -13,6 +14,11 @@ def is_calm(rec, runs, a, b):
     return not rec.faults_in(a, b) and not any(
         x < b and a < y + 1 for fleet in fleets for _, x, y in absences(rec, fleet)
     )
+
+
+def news_s(rec, s):
+    """From a handler's return until its result has arrived."""
+    return UPLOAD_S if has_stored_results(rec.jobs[s["j"]]["conduct"]) else NEWS_S
 
 
 def rules(rec):
@@ -37,7 +43,7 @@ def rules(rec):
         may_wait = spec["close"] == "deadline" or spec["late"] == "carry" or not s["key"]
         if s["fresh"] == s["fanout"] and not may_wait and is_calm(rec, runs, s["start"], s["end"]):
             rec.counts["full rounds"] += 1
-            if ends and s["end"] > ends[-1] + 2 * NEWS_S:
+            if ends and s["end"] > ends[-1] + news_s(rec, s) + NEWS_S:
                 rec.flag("S7 R12 a full round stayed open", s["end"], s, story(rec, s))
 
 
@@ -59,7 +65,7 @@ def late_work(rec):
                 passed = rec.seals[s["j"], r]
                 rec.counts["rounds that late work passed"] += 1
                 has_room = r == origin or passed["late"] + 1 <= spec["late_share"] * passed["fanout"]
-                was_open = passed["end"] > max(run["end"] + NEWS_S, passed["start"] + 0.05)
+                was_open = passed["end"] > max(run["end"] + news_s(rec, s), passed["start"] + 0.05)
                 is_alike = passed["version"] == s["version"] and passed["closed_by"] != "cancelled"
                 if has_room and was_open and is_alike and is_calm(rec, [run], run["end"], passed["end"]):
                     rec.flag("L1 late work passed an open round", passed["end"], passed, run)

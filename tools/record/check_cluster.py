@@ -5,7 +5,12 @@ import math
 import re
 from collections import Counter
 
+import check_features
 import check_seals
+import check_stages
+from check_seals import UPLOAD_S
+from check_seats import absences
+from payloads import STATE_BYTES
 from record import Record, grouped
 
 DISK_TROUBLE = re.compile("Input/output error|No space left|disk I/O error|damaged|disk is full")
@@ -26,11 +31,17 @@ def spend(rec):
             rec.flag("P10 started over the budget", held["t"], held)
 
 
+def has_stored_states(rec, j):
+    return rec.jobs[j]["conduct"].get("state", 0) > STATE_BYTES
+
+
 def must_be_kept(rec, step, dealt):
     """Whether a save had a second in which to be sent and stored, before the next task was dealt."""
     stops = [e["t"] for e in rec.fleets[step["fleet"]] if e["what"] in ("kill", "pause")]
     limit = min([dealt, *(t for t in stops if t > step["t"] - 0.05)])
     faults = rec.faults_in(step["t"], step["t"] + 1, 1)
+    if has_stored_states(rec, step["j"]):  # an upload may wait for any one node
+        return step["t"] < limit - UPLOAD_S and not rec.faults_in(step["t"], step["t"] + UPLOAD_S)
     return step["t"] < limit - 1 and not any(f["reach"] or "relay" in f["kind"] for f in faults)
 
 
@@ -50,6 +61,28 @@ def saved_states(rec):
             old = [step for step in before if must_be_kept(rec, step, min([run["t"], *pauses]))]
             if old and (not state or (state[0] == old[-1]["v"] and state[1] < old[-1]["step"])):
                 rec.flag("W23 W24 a stale state", old[-1]["t"], run, old[-1])
+
+
+def confirmed_saves(rec):
+    """A later worker of the seat starts from that state or a later one, through any fault."""
+    saved_at = {(step["v"], step["step"]): step["t"] for step in rec.events["step"]}
+    for e in rec.events["confirmation"]:
+        saver = rec.runs[e["v"]]
+        s = rec.seals.get((saver["j"], saver["r"]))
+        if not (e["ok"] and s and e["t"] < s["end"]):  # once its round has closed, a save just ends
+            continue
+        rec.counts["confirmed saves"] += 1
+        was_away = any(a < e["t"] and e["t0"] < b + 1 for _, a, b in absences(rec, saver["fleet"]))
+        allowed_s = UPLOAD_S if has_stored_states(rec, saver["j"]) else 1
+        if e["t"] > e["t0"] + allowed_s and not was_away and not rec.faults_in(e["t0"], e["t"]):
+            rec.flag("W23 a confirmation took over a second", e["t"], e, saver)
+        for run in rec.of_round[saver["j"], saver["r"]]:
+            if run["s"] == saver["s"] and run["attempt"] > saver["attempt"] and run["t"] > e["t"]:
+                rec.counts["tasks after a confirmed save"] += 1
+                v, step = run["saved"] or (None, 0)
+                is_earlier = saved_at.get((v, step), -math.inf) < saved_at[e["v"], e["step"]]
+                if is_earlier and (v not in rec.runs or rec.runs[v]["attempt"] <= saver["attempt"]):
+                    rec.flag("W23 a confirmed save was lost", run["t"], run, e, saver)
 
 
 def slots(rec):
@@ -125,7 +158,7 @@ def teams(rec):
 
 
 def restored(rec):
-    if not rec.events["restored"]:
+    if not (rec.events["restored"] and rec.events["backup"]):
         return
     new = Record(rec.folder / "restored", rec.events["restored"][0] | {"job": rec.events["job"]})
     new.calls = rec.calls  # for the settings that the jobs had
@@ -143,8 +176,9 @@ def restored(rec):
             is_lost = key in rec.seals and new.seals.get(key, {"key": 0})["key"] != c["key"]
             if is_lost or any(run["i"] != c["i"] for run in new.of_round[key]):
                 rec.flag("O5 O8 an input differs after the restore", c["t"], c, new.seals.get(key))
-    for check in check_seals.questions, expectations, logs:
+    for check in check_seals.questions, check_features.stored_values, expectations, logs:
         check(new)
+    check_stages.once_in_order(new)
     rec.breaches.update({f"{what}, after the restore": cases for what, cases in new.breaches.items()})
 
 
@@ -162,4 +196,5 @@ def finished(rec):
         rec.flag("the run did not finish", rec.until)
 
 
-CHECKS = [spend, saved_states, slots, live_counts, expectations, teams, restored, logs, finished]
+CHECKS = [spend, saved_states, confirmed_saves, slots, live_counts, expectations]
+CHECKS += [teams, restored, logs, finished]

@@ -2,14 +2,38 @@
 
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from fractions import Fraction
 
 import payloads
-from driver import SEAT_STATES
+from driver import SEAT_STATES, UNREAD
 from record import grouped
 
 FAILURES = ("handler_error", "abstained", "wrong_type")
+BEAT_S = 0.35  # a worker's last frame may be this much before its pause
+UPLOAD_S = 3  # for a value to reach the store, away from faults
+NEWS_S = 0.5  # for a result or a seal to get about, away from faults
+
+
+def patience_of(spec, s):
+    if spec["patience"] is not None:
+        return spec["patience"]
+    d = spec["deadline"]
+    patience = min(60, max(d / 10, min(d - 2, max(3, d / 4))))
+    carries = spec["late"] == "carry" or (spec["late"] == "auto" and s["key"] is None)
+    return patience if spec["every"] and carries else max(3, patience)
+
+
+def relay_outlasted(rec, s, patience):
+    """Whether a relay was frozen or cut off for the patience. One that was cut off may have to dial again."""
+    back_s = {"relay_pause": 0, "relay_cut": 3}
+    silences = (f for f in rec.faults_in(s["start"], s["end"]) if f["kind"] in back_s)
+    return any(min(s["end"], f["t1"] + back_s[f["kind"]]) > f["t0"] + patience - BEAT_S for f in silences)
+
+
+def is_unasked(s):
+    """Whether it was withdrawn, or its source's round was not passed on."""
+    return s["cancelled"] or bool(s.get("withheld"))
 
 
 def share(part, count):
@@ -44,7 +68,7 @@ def values(rec):
             rec.flag("A1 the order of rows", s["end"], s)
         sent = [[x["v"] for x in rec.of_task[j, *row] if x["how"] == "value"] for row in rows]
         kind, size, missing = conduct.get("kind", "sum"), conduct.get("size", 0), s["fanout"] - s["fresh"]
-        if not any(
+        if s["value"] != UNREAD and not any(
             payloads.expected(kind, vs, size, missing) == s["value"] for vs in itertools.product(*sent)
         ):
             rec.flag("R8 the value is not what was sent", s["end"], s, story(rec, s))
@@ -78,8 +102,12 @@ def questions(rec):
                 rec.flag("C35 seats() differs from the seal", s["end"], s, [x["state"] for x in s["seats"]])
 
 
+def seat_limits(rec, j):
+    return [limit or 1 for limit in rec.settings(j, "seats_per_worker")]
+
+
 def is_untrue(rec, o, runs, holder, own):
-    """Whether a refusal's reason is. `holder` counts for its seat, and `own` is its worker's counted seat."""
+    """Whether a refusal's reason is. `holder` counts for its seat, and `own` are its worker's."""
     j, origin = o["j"], rec.seals.get((o["j"], o["r"]))
     match o["why"]:
         case "handler_error":
@@ -89,7 +117,7 @@ def is_untrue(rec, o, runs, holder, own):
         case "seat_taken":
             return not holder
         case "second_seat":
-            return not own
+            return len(own) < (1 if any(run.get("old") for run in runs) else min(seat_limits(rec, j)))
         case "too_old":
             due = origin["start"] + min(rec.settings(j, "deadline")) + min(rec.settings(j, "late_window"))
             return o["t"] < due - 0.15 and not rec.stood_still(runs[0]["t"], origin["end"])
@@ -107,12 +135,13 @@ def was_given_back(o, runs, told):
 
 
 def outcomes(rec):
-    held = {}
+    held, own = {}, defaultdict(list)
     for (j, r), s in rec.seals.items():
         for worker, origin, seat in s["rows"] or []:
-            if (j, origin, seat) in held or (j, origin, worker) in held:
+            own[j, origin, worker].append(seat)
+            if (j, origin, seat) in held or len(own[j, origin, worker]) > max(seat_limits(rec, j)):
                 rec.flag("R5 counted twice", s["end"], s)
-            held[j, origin, seat] = held[j, origin, worker] = worker, seat, r
+            held[j, origin, seat] = worker, seat, r
     told = grouped(rec.events["outcome"], "j", "w", "r", "s")
     for (j, worker, r, seat), every in told.items():
         # After a delete, a task of the name's next job that never started can be taken for this job's.
@@ -129,7 +158,7 @@ def outcomes(rec):
                 rec.counts["seats that a worker was given back"] += 1
             elif holder and holder[0] == worker:
                 rec.flag("R2 refused but counted", o["t"], o, story(rec, rec.seals[j, r]))
-            elif is_untrue(rec, o, runs, holder, held.get((j, r, worker))):
+            elif is_untrue(rec, o, runs, holder, own[j, r, worker]):
                 origin = rec.seals[j, r]
                 rec.flag(f"R2 R4 untrue outcome: {o['why']}", o["t"], o, origin, story(rec, origin))
         if j and len(some) > max(1, len(runs)):
@@ -169,15 +198,17 @@ def late_work(rec):
 
 def statuses(rec):
     for (j, r), s in rec.seals.items():
-        was_stopped = s["cancelled"] or s["closed_by"] == "cancelled"
+        was_stopped = (s["cancelled"] or s["closed_by"] == "cancelled") and not s.get("withheld")
         has_timeout = any(call.get("timeout") for call in rec.calls[j, "map"][:1])
         if was_stopped and not has_timeout and not rec.called(j, ["cancel", "delete"], s["end"] + 0.05):
             rec.flag("R15 cancelled by nobody", s["end"], s)
-        if s["cancelled"]:
+        if is_unasked(s):
             continue
         status = (
             "short" if s["fresh"] < s["floor"] else "complete" if s["fresh"] >= s["quorum"] else "partial"
         )
+        if status == "complete" and s.get("source") and s["source"][1] == "partial":
+            status = "partial"
         if status != s["status"] or sum(s[state] for state in SEAT_STATES) != s["fanout"]:
             rec.flag("S2 S3 status or sum of seats", s["end"], s)
         floors = [share(part, s["fanout"]) for part in rec.settings(j, "floor")]
@@ -185,7 +216,7 @@ def statuses(rec):
         if not rec.jobs[j]["spec"].get("panel") and (s["floor"] not in floors or s["quorum"] not in quorums):
             rec.flag("S1 floor or quorum", s["end"], s)
         is_early = s["elapsed"] < s["deadline"] - 0.01 and not was_stopped
-        if is_early and status != "complete" and s["closed_by"] not in ("exhausted", "decided"):
+        if is_early and s["fresh"] < s["quorum"] and s["closed_by"] not in ("exhausted", "decided"):
             rec.flag("S6 closed early", s["end"], s)
         if s["closed_by"] == "exhausted" and s["owed"] and min(rec.settings(j, "attempts")) > 1:
             rec.flag("S7 exhausted with seats owed", s["end"], s, story(rec, s))
@@ -193,7 +224,8 @@ def statuses(rec):
         is_vote = rec.jobs[j]["conduct"].get("kind") == "vote" and s["closed_by"] in ("quorum", "decided")
         if waits and is_vote and s["owed"] and abs(s["value"][0] - s["value"][1]) <= s["owed"]:
             rec.flag("S8 S9 a vote closed while it could turn", s["end"], s, story(rec, s))
-        if s["failed"] > len({run["s"] for run in rec.of_round[j, r] if may_have_failed(rec, run)}):
+        failures = [run for run in rec.of_round[j, r] if may_have_failed(rec, run)]
+        if s["failed"] > len({x["s"] for x in failures + rec.unreadable[rec.jobs[j]["name"], r]}):
             rec.flag("S3 seats that nobody failed", s["end"], s, story(rec, s))
 
 
@@ -209,12 +241,14 @@ def base(rec):
             rec.flag("S17 a seat ran twice with attempts=1", s["end"], s, story(rec, s))
         if (
             rec.fixed(j, "handler") not in ("steady", "full")
-            or s["cancelled"]
+            or is_unasked(s)
             or s["closed_by"] == "cancelled"
         ):
             continue
-        faults = rec.faults_in(s["start"], s["end"])
-        if (faults and min(rec.settings(j, "deadline")) < 5) or any(f["kind"] == "relay_cut" for f in faults):
+        terms = {name: set(rec.settings(j, name)) for name in ("patience", "deadline", "every", "late")}
+        specs = (dict(zip(terms, some, strict=True)) for some in itertools.product(*terms.values()))
+        patience = min(patience_of(spec, s) for spec in specs)
+        if (patience < 3 and rec.faults_in(s["start"], s["end"])) or relay_outlasted(rec, s, patience):
             continue
         rec.counts["seals of untouched workers"] += 1
         has_no_spare = rec.fixed(j, "handler") == "full" and any(may_have_failed(rec, run) for run in runs)

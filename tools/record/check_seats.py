@@ -3,12 +3,23 @@
 import itertools
 import math
 
-from check_seals import FAILURES, may_have_failed, share, story
+from check_seals import (
+    BEAT_S,
+    FAILURES,
+    NEWS_S,
+    is_unasked,
+    may_have_failed,
+    patience_of,
+    relay_outlasted,
+    share,
+    story,
+)
+from payloads import MIB, STATE_BYTES
 from record import grouped
 
-BEAT_S = 0.35  # a worker's last frame may be this much before its pause
-NEWS_S = 0.5  # for a result or a seal to get about, away from faults
-SEAT_TERMS = "attempts", "quorum", "floor", "deadline", "patience", "wave", "panel", "task_timeout", "every"
+SEAT_TERMS = (
+    "attempts", "quorum", "floor", "deadline", "patience", "wave", "panel", "task_timeout", "every", "late",
+)  # fmt: skip
 
 
 def steady_seals(rec, terms=SEAT_TERMS):
@@ -16,13 +27,8 @@ def steady_seals(rec, terms=SEAT_TERMS):
     for j, seals in rec.seals_of.items():
         if all(len(rec.settings(j, name)) == 1 for name in terms):
             for s in seals:
-                if not s["cancelled"] and s["closed_by"] != "cancelled":
+                if not is_unasked(s) and s["closed_by"] != "cancelled":
                     yield s, rec.jobs[j]["spec"], rec.of_round[j, s["r"]]
-
-
-def patience_of(spec):
-    d = spec["deadline"]
-    return spec["patience"] or min(60, max(d / 10, min(d - 2, max(3, d / 4))))
 
 
 def absences(rec, fleet):
@@ -36,18 +42,19 @@ def may_be_given_up(rec, fleet, s, spec):
     """Whether its workers were unheard for long enough, at some time in the round."""
     if fleet not in rec.fleets:  # a load's own workers
         return True
-    patience, is_relayed = patience_of(spec), rec.fleets[fleet][0]["relayed"]
+    patience, is_relayed = patience_of(spec, s), rec.fleets[fleet][0]["relayed"]
     waits = {"term": 0, "pause": patience, "kill": 0 if is_relayed else min(3, patience)}
     for what, a, b in absences(rec, fleet):
         back = b + (3 if rec.faults_in(a, b) else NEWS_S)
         if back > s["start"] and min(back, s["end"]) > a + waits[what] - BEAT_S:
             return True
-    cuts = (f for f in rec.faults_in(s["start"], s["end"]) if f["kind"] == "relay_cut" and is_relayed)
-    return any(s["end"] > f["t0"] + max(3, patience) - BEAT_S for f in cuts)
+    return is_relayed and relay_outlasted(rec, s, patience)
 
 
 def may_be_benched(rec, worker, a, b, deadline=0):
     """Whether it may have had four strikes that reach this deadline, at some time from a to b."""
+    if any(e["w"] == worker and e["t"] < b for e in rec.events["unreadable"]):
+        return True
     slack, goods, strikes = 8 if rec.faults_in(a, b) else NEWS_S, [-math.inf], {}
     for run in rec.of_worker[worker]:
         s = rec.seals.get(key := (run["j"], run["r"]), {"end": math.inf, "start": 0, "deadline": math.inf})
@@ -65,11 +72,19 @@ def may_be_benched(rec, worker, a, b, deadline=0):
     )
 
 
+def needs_new_workers(job):
+    conduct = job["conduct"]
+    has_stored = conduct.get("n", 0) > MIB or conduct.get("kind") == "put"
+    return bool(job.get("source")) or has_stored or conduct.get("state", 0) > STATE_BYTES
+
+
 def spare_workers(rec, s, spec, runs, seat=None):
     """Those that had no task of the round, and could surely have had this seat all the while."""
     seated = {run["w"] for run in runs}
     for fleet, (start, *_) in rec.fleets.items():
         if start["handler"] != spec["handler"] or may_be_given_up(rec, fleet, s, spec):
+            continue
+        if start.get("old") and needs_new_workers(rec.jobs[s["j"]]):
             continue
         for n in range(start["count"]):
             worker = f"{fleet}-{n}"
@@ -155,14 +170,25 @@ def attempts(rec):
                 rec.flag("S16 S18 P7 a seat had attempts left", s["end"], s, seat, spare, story(rec, s))
 
 
+def may_lack_budget(rec, j, t):
+    limits = [budget["all"] for budget in rec.settings(j, "budget") if budget]
+    return bool(limits) and sum(e["j"] == j and e["t"] < t for e in rec.events["step"]) >= min(limits)
+
+
 def retries(rec):
+    """A task that has spent runs again once the cluster has confirmed that, and said that budget is left."""
+    paid_at = {e["v"]: e["t"] for e in rec.events["paid"]}
     for (j, _, r, _), runs in rec.of_task.items():
         for a, b in itertools.pairwise(runs):
             if a["how"] == "retry" and a["attempt"] == b["attempt"] and (j, r) in rec.seals:
                 rec.counts["reruns after Retry"] += 1
                 wait = b["t"] - a["end"] - rec.jobs[j]["conduct"].get("after", 0.05)
                 was_away = any(x < b["t"] and a["end"] < y for _, x, y in absences(rec, a["fleet"]))
-                if wait < -0.01 or (wait > 3 + NEWS_S and not was_away):
+                is_early = wait < -0.01 or b["t"] < paid_at.get(a["v"], -math.inf) - NEWS_S
+                if a["v"] in paid_at and (faults := rec.faults_in(a["end"], b["t"])):
+                    wait = min(wait, b["t"] - max(fault["t"] for fault in faults))
+                is_late = wait > 3 + NEWS_S and not was_away
+                if is_early or (is_late and not (a["v"] in paid_at and may_lack_budget(rec, j, b["t"]))):
                     rec.flag("P6 a rerun came at the wrong time", b["t"], a, b)
 
 

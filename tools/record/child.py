@@ -7,21 +7,25 @@ import sys
 
 import loads
 import readers
+import rollouts
 import seating
+import synthesis
 import uvloop
 from arithmetic import arithmetic
 from driver import drive
 from events import open_log
 from network import proxy
 from operators import operators, read_restored
+from stored import stored, trimmed
 from tangle import tangle
 from teams import teams
-from workers import fleet
 
 _STEADY = [loads.periodic, loads.bulk, loads.long_tasks, loads.limits, loads.spool, loads.short_keep]
 _OTHERS = [loads.brim, loads.ballast, readers.live, readers.registers, readers.web, tangle, operators]
 _OTHERS += [seating.attempts, seating.patience, seating.benching, seating.closing, seating.stragglers]
-_OTHERS += [seating.medley, arithmetic, teams]
+_OTHERS += [seating.medley, rollouts.backlogs, rollouts.trades, arithmetic, teams]
+_OTHERS += [synthesis.stages, synthesis.stored_stages, synthesis.samples, synthesis.weights]
+_OTHERS += [stored, trimmed]
 LOADS = {f.__name__: f for f in _STEADY + _OTHERS}
 
 
@@ -34,4 +38,4 @@ if __name__ == "__main__":
     role, *arguments = json.loads(sys.argv[2])
     open_log(sys.argv[1], role)
     logging.basicConfig(level=logging.ERROR, format=f"{role} %(asctime)s %(message)s")
-    uvloop.run({"proxy": proxy, "fleet": fleet, "load": load, "restored": read_restored}[role](*arguments))
+    uvloop.run({"proxy": proxy, "load": load, "restored": read_restored}[role](*arguments))

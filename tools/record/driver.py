@@ -13,10 +13,14 @@ from time import monotonic as now
 import msgspec
 import payloads
 from events import log, uid
+from workers import is_whole
 
 import tallyhouse as th
+from tallyhouse.model.job import JobInfo
+from tallyhouse.web import tags
 
 ERRORS = (th.TallyhouseError, TimeoutError)
+UNREAD = "unread"
 SEAT_STATES = ["fresh", "owed", "silent", "failed", "unoffered"]
 FIELDS = [*SEAT_STATES, "key", "status", "closed_by", "fanout", "floor", "quorum", "late", "waiting"]
 FIELDS += ["unknown", "started", "elapsed", "deadline", "skipped", "version", "cancelled", "panel"]
@@ -25,14 +29,15 @@ FIELDS += ["unknown", "started", "elapsed", "deadline", "skipped", "version", "c
 class Handle:
     """A job, with an id `j` that no later job of its name shares."""
 
-    def __init__(self, j, job, conduct):
-        self.j, self.job, self.conduct = j, job, conduct
+    def __init__(self, j, job, conduct, head=None):
+        """A following job's inputs are those of the `head` of its chain."""
+        self.j, self.job, self.conduct, self.head = j, job, conduct, head or self
 
     def order(self, i, **more):
-        return payloads.order(self.j, i, **self.conduct | more)
+        return payloads.order(self.head.j, i, **self.head.conduct | more)
 
     def through(self, job):
-        return Handle(self.j, job, self.conduct)
+        return Handle(self.j, job, self.conduct, self.head)
 
     async def call(self, op, work, **fields):
         """Gives the call's result, or its error."""
@@ -99,16 +104,32 @@ class Handle:
         async for seal in self.job.seals():
             self.saw(seal, "follow")
 
-    async def describe(self, seal, rows):
-        more, spec = {}, self.job.spec
-        if not seal.cancelled and (seal.round < 60 or seal.round % 25 == 0 or "seats" in self.conduct):
+    async def contents(self, seal):
+        """Its value and, for some, its input and seats, with every stored part fetched."""
+        more, spec, kind = {}, self.job.spec, self.conduct.get("kind", "sum")
+        is_sample = seal.round < 60 or seal.round % 25 == 0 or "seats" in self.conduct or "stored" in self.j
+        if is_sample and not seal.cancelled and not (seal.source and seal.source.withheld):
             if spec.keep_inputs:
                 given = await seal.input()
-                more["asked"] = (given["pad"] or b"") == payloads.pad(given["i"], given["n"]) and given["i"]
+                more["asked"] = await is_whole(given, None) and given["i"]
             if spec.keep_values:
                 more["seats"] = [seat | {"value": None} for seat in await seal.seats()]
+        value = seal.unchecked_value
+        if value is not None and payloads.has_stored_results(self.conduct):
+            if seal.status == "short":  # it cannot be loaded
+                return more | {"value": UNREAD}
+            more["stored"], value = seal.fresh + seal.late, await seal.load()
+        return more | {"value": payloads.brief(kind, value)}
+
+    async def describe(self, seal, rows):
+        try:
+            more = await self.contents(seal)
+        except th.Damaged as error:
+            more = {"value": UNREAD, "damaged": str(error)}
         more |= {field: getattr(seal.record, field) for field in FIELDS}
-        more["value"] = payloads.brief(self.conduct.get("kind", "sum"), seal.unchecked_value)
+        source = seal.source
+        more["source"] = source and [source.round, source.status, source.digest[:16]]
+        more["withheld"] = source and source.withheld
         with suppress(th.ShortRound):
             more["usable"] = seal.value is not None
         end = seal.sealed_at - time.time() + now()
@@ -157,9 +178,12 @@ class Driver:
 
         self.tasks.append(asyncio.create_task(guarded(), name=work.__qualname__))
 
-    async def job(self, name, conduct=None, standing=False, audited=True, **spec):
+    async def job(self, name, conduct=None, standing=False, audited=True, source=None, **spec):
         """Creates a job. `conduct` goes into each of its inputs."""
         handle = Handle(f"{name}#{uid() % 65536:x}", None, conduct or {})
+        if source:
+            head, spec["source"] = source.head, source.job.name
+            handle = Handle(payloads.follower_id(name, head.j), None, head.conduct["then"][name], head)
         kind, size = handle.conduct.get("kind", "sum"), handle.conduct.get("size", 0)
         spec = {
             "handler": "steady",
@@ -169,7 +193,8 @@ class Driver:
         } | spec
         spec |= {"input": handle.order(0)} if standing else {}
         job = handle.job = await patiently(lambda: self.client.job(name, **spec))
-        log("job", j=handle.j, name=name, id=job.id, conduct=handle.conduct, standing=standing, spec=job.spec)
+        terms = {"conduct": handle.conduct, "standing": standing, "source": source and source.j}
+        log("job", j=handle.j, name=name, id=job.id, spec=job.spec, **terms)
         if audited:
             self.handles.append(handle)
             self.go(handle.call("follow", handle.follow()))
@@ -187,12 +212,14 @@ class Driver:
         writer.write(f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode() + data)
         return reader, writer
 
-    async def http(self, node, method, path, body=None, timeout=2):
+    async def http(self, node, method, path, body=None, timeout=2, tag=None):
         """Gives the status, which is 503 if there was no reply, and the body."""
         data, writer = b"" if body is None else json.dumps(body).encode(), None
         try:
             async with asyncio.timeout(timeout):
-                reader, writer = await self.dial(node, method, path, data)
+                reader, writer = await self.dial(
+                    node, method, path, data, f"If-Match: {tag}\r\n" if tag else ""
+                )
                 head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
                 size = int(head.split("content-length:")[1].split()[0]) if "content-length:" in head else 0
                 text = await reader.readexactly(size)
@@ -202,6 +229,14 @@ class Driver:
         finally:
             if writer:
                 writer.transport.abort()
+
+    async def overwrite(self, node, method, job, path, body, timeout):
+        """Whether it was confirmed. It names the job's state, so that a late copy undoes nothing."""
+        status, info = await self.http(node, "GET", f"/v1/jobs/{job}", None, timeout)
+        if status != 200:
+            return False
+        tag = tags.of(msgspec.convert(info, JobInfo))
+        return (await self.http(node, method, f"/v1/jobs/{job}{path}", body, timeout, tag))[0] == 200
 
     async def note_stalls(self):
         while self.on:
@@ -232,7 +267,7 @@ async def patiently(call):
     while True:
         try:
             return await call()
-        except (TimeoutError, th.Overloaded):
+        except (TimeoutError, th.Overloaded, th.Unavailable):
             await asyncio.sleep(0.2)
 
 

@@ -16,6 +16,7 @@ PLAIN = ["kill", "kill", "term", "reboot", "wipe", "old", "old", "damage", "kill
 PLAIN += ["starve", "cut", "cut_in", "cut_out", "cut_link", "flap", "kill:most", "kill:all", "pause:most"]
 PLAIN += ["cut_out:all", "kill_role:all", "pause_role:all"]
 RELAY = ["relay_kill", "relay_term", "relay_pause", "relay_kill_child", "relay_take_over", "relay_cut"]
+STORE = ["store_away", "store_away"]
 DISK = ["power", "dead_disk", "eio_write", "eio_read", "full", "stall"]
 DISK += ["power:most", "power:all", "power:all", "eio_write:all", "full:all", "stall:all"]
 
@@ -40,11 +41,9 @@ class Faults:
 
     async def run(self, until):
         o, draw, names = self.stage.options, self.draw, self.cluster.names
-        kinds = (
-            o.faults.split(",")
-            if o.faults
-            else PLAIN + RELAY * o.relays + (DISK * 3 if o.disks else ["replace"] * (o.nodes > o.replicas))
-        )
+        usual = PLAIN + RELAY * o.relays + STORE * o.store
+        usual += DISK * 3 if o.disks else ["replace"] * (o.nodes > o.replicas)
+        kinds = o.faults.split(",") if o.faults else usual
         leaders = await self.stage.settled()
         while leaders and now() < until and kinds != ["none"]:
             order = list(dict.fromkeys([draw.choice(leaders * 4 + names), *draw.sample(names, len(names))]))
@@ -85,7 +84,7 @@ class Faults:
                 await asyncio.to_thread(process.wait)
                 log("fleet", name=names[at], what="gone")
                 names[at] = f"{names[at][0]}{n}"
-                self.stage.fleet(names[at], *fleets[at][1:])
+                self.stage.fleet(names[at], *fleets[at][1:], replaces=fleets[at][0])
 
     # Processes
 
@@ -175,6 +174,12 @@ class Faults:
                     file.write(self.draw.randbytes(8))
 
         await self.kill(who, span, scribble)
+
+    async def store_away(self, _, span):
+        store = self.stage.home / "store"
+        away = store.rename(store.with_name("store-away"))
+        await asyncio.sleep(span)
+        away.rename(store)
 
     # Disks
 

@@ -55,7 +55,7 @@ async def bulk(d):
     await start("churned", shaky, 200, unordered, handler="churn", fanout=6, rate=120, **waves)
     await start("judges", shaky, 100, unordered, panel={"x": 2, "y": 1}, rate=60)
     await start("tight", {"w": [0.1, 0.4]}, 25, {"overlap": 5}, handler="tight", fanout=4)
-    await start("either", {}, 30, {"overlap": 20}, handler="full", fanout=3, rate=30)
+    await start("either", {}, 30, {"overlap": 20}, handler="full", version="v2", fanout=3, rate=30)
     mixed = await d.job("mixed", handler="full", fanout=3, rate=60)
     for version in "v1", "v2":
         d.go(mapping(d, mixed.through(await d.client.job("mixed")), 30, overlap=5, version=version))

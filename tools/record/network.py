@@ -4,6 +4,7 @@ import asyncio
 import json
 import sys
 from contextlib import suppress
+from functools import partial
 
 
 async def pump(reader, writer, is_open):
@@ -16,7 +17,26 @@ async def pump(reader, writer, is_open):
     writer.close()
 
 
-async def proxy(routes):
+async def pump_slowly(reader, writer, is_open, delay_s):
+    delayed, loop = asyncio.StreamReader(), asyncio.get_running_loop()
+    queue = asyncio.Queue()
+
+    async def read():
+        with suppress(OSError):
+            while data := await reader.read(1 << 18):
+                queue.put_nowait((loop.time() + delay_s, data))
+        queue.put_nowait((0, b""))
+
+    async def release():
+        while (item := await queue.get())[1]:
+            await asyncio.sleep(item[0] - loop.time())
+            delayed.feed_data(item[1])
+        delayed.feed_eof()
+
+    await asyncio.gather(read(), release(), pump(delayed, writer, is_open))
+
+
+async def proxy(routes, nodes, trip_s):
     """A route is (from, to, near port, far port). Each line of stdin lists the ways that are now cut."""
     ways = {way: asyncio.Event() for a, b, _, _ in routes for way in ((a, b), (b, a))}
 
@@ -25,6 +45,8 @@ async def proxy(routes):
             is_open.clear() if list(way) in closed else is_open.set()
 
     def carry(a, b, far):
+        copy = partial(pump_slowly, delay_s=trip_s / 2) if trip_s and a in nodes else pump
+
         async def connected(reader, writer):
             await ways[a, b].wait()
             try:
@@ -34,7 +56,7 @@ async def proxy(routes):
                 writer.close()
             else:
                 await asyncio.gather(
-                    pump(reader, far_writer, ways[a, b]), pump(far_reader, writer, ways[b, a])
+                    copy(reader, far_writer, ways[a, b]), copy(far_reader, writer, ways[b, a])
                 )
 
         return connected

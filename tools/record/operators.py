@@ -110,6 +110,8 @@ async def read_restored(profile, jobs):
         h = Handle(j, await client.job(info.name), conduct)
         await h.update(budget=None, rate=None)
         await h.do("resume")
+        if h.job.spec.source:
+            await asyncio.sleep(3)  # until its source, which may be periodic, is closed
         await h.do("close")
         try:
             await asyncio.wait_for(h.follow(), 60)

@@ -10,16 +10,17 @@ class Plant(NamedTuple):
     job: str  # the start of that event's job's name
     fits: Callable
     change: Callable  # gives the fields to change, or None to drop the event
+    is_added: bool = False  # the changed event follows the true one
 
     def into(self, events):
         """A copy of the record with this error, or None if it has no event that fits."""
         some = list(events[self.kind])
         places = [n for n, e in enumerate(some) if (e.get("j") or "").startswith(self.job) and self.fits(e)]
-        if not places:
+        if not places or (self.breach.startswith("O5") and not events["restored"]):
             return None
         at = places[len(places) // 2]
         fields = self.change(some[at])
-        some[at : at + 1] = [] if fields is None else [some[at] | fields]
+        some[at + self.is_added : at + 1] = [] if fields is None else [some[at] | fields]
         return events | {self.kind: some}
 
 
@@ -37,6 +38,10 @@ def plus(field, amount):
 
 def respecified(**settings):
     return lambda e: {"spec": e["spec"] | settings}
+
+
+def with_source(at, part):
+    return lambda e: {"source": [*e["source"][:at], part, *e["source"][at + 1 :]]}
 
 
 def drop(_):
@@ -93,8 +98,42 @@ PLANTS = [
     Plant("P10", "held", "", where(), plus("t", 100)),
     Plant("W1 no", "outcome", "small", COUNTED, drop),
     Plant("W24", "run", "saves", where(), to(saved=[1, 1])),
+    Plant("W23 a confirmed", "run", "saves", lambda e: e["attempt"] > 1 and e["saved"], to(saved=None)),
+    Plant("P6", "paid", "", where(), plus("t", 5)),
+    Plant("T8", "expect", "", where(got=[0, True]), to(got=[1, True])),
     Plant("X3", "expect", "", where(got="Unauthorized"), to(got="done")),
     Plant("O5 O7", "seal", "filed", where(r=1), to(digest="planted")),
     Plant("X12 X13", "run", "every", where(), to(fleet="s0")),
     Plant("J1", "expect", "", where(what="J1 the reserve of periodic seats"), to(got="Overloaded")),
+]
+ASKED = where(status="complete", withheld=None)
+PLANTS += [
+    Plant("V1", "seal", "stored-results", COMPLETE, to(damaged="planted")),
+    Plant("R8", "seal", "stored-results", COMPLETE, lambda e: {"value": [[v, "x"] for v, _ in e["value"]]}),
+    Plant("R8", "seal", "stored-model", COMPLETE, to(value="planted")),
+    Plant("R8", "seal", "stored-passed", COMPLETE, lambda e: {"value": [[v, False] for v, _ in e["value"]]}),
+    Plant("C33 W23", "run", "stored-inputs", where(), to(whole=False)),
+    Plant("R6 C34", "seal", "stored-inputs", COMPLETE, to(asked=False)),
+    Plant("W24", "run", "stored-states", where(), to(saved=[1, 1])),
+    Plant("V2", "expect", "reused", where(), to(got="Damaged")),
+    Plant("V3", "expect", "", where(what="V3 states that outlast their rounds"), to(got=["planted"])),
+    Plant("G1 a source's round was missed", "seal", "echo", ASKED, drop),
+    Plant("G1 a source's round was fed twice", "seal", "echo", ASKED, with_source(0, 1)),
+    Plant("G1 a complete stage", "seal", "stage3", ASKED, plus("r", 10**6), is_added=True),
+    Plant("G2 a stage names", "seal", "stage2", ASKED, with_source(2, "planted")),
+    Plant("G2 a task got", "run", "stage3", where(), with_source(2, 1)),
+    Plant("G2 a task got", "run", "digests", where(), with_source(2, [])),
+    Plant("G3 a stage's status", "seal", "branch", where(status="partial"), to(status="complete")),
+    Plant("G3 a short", "seal", "stage2", where(withheld="short"), to(withheld=None)),
+    Plant("G3 an answer", "seal", "stage3", ASKED, to(withheld="expired")),
+    Plant("G4 a key's second", "expect", "stage2", where(), plus("got", -1)),
+    Plant("R5", "job", "samples#", where(), respecified(seats_per_worker=1)),
+    Plant("M2", "run", "samples-lost", where(), lambda e: {"s": e["s"] ^ 1}),
+    Plant("M3", "run", "samples-failed", where(), lambda e: {"v": 1, "t": e["t"] + 1}, is_added=True),
+    Plant("R8", "seal", "ballots#", COMPLETE, lambda e: {"value": [e["value"][0] + 0.1, *e["value"][1:]]}),
+    Plant("R8", "seal", "scores", COMPLETE, lambda e: {"value": [e["value"][0], 4.4321, *e["value"][2:]]}),
+    Plant("K2", "seal", "ballots-decided", where(closed_by="decided"), to(owed=9)),
+    Plant("U1", "run", "stage3", where(), to(old=True)),
+    Plant("U2", "run", "samples#", where(old=False), to(old=True)),
+    Plant("O5 O7", "seal", "stored-results", where(r=1), to(value="planted")),
 ]

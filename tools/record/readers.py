@@ -35,12 +35,12 @@ async def registers(d):
         """Gives whether it was confirmed."""
         node, by_http = random.choice(d.nodes), random.random() < 0.3
         if key == "knob" and by_http:
-            return (await d.http(node, "PATCH", "/v1/jobs/knob", {"spec": {"fanout": i}}, 0.7))[0] == 200
+            return await d.overwrite(node, "PATCH", "knob", "", {"spec": {"fanout": i}}, 0.7)
         if key == "knob":
             return not isinstance(await random.choice([knob, knob, *knob_pins]).update(fanout=i), Exception)
         if by_http:
             body = {"input": keys.order(i), "key": key, "replace": True}
-            return (await d.http(node, "POST", "/v1/jobs/keys/rounds", body, 0.7))[0] < 300
+            return await d.overwrite(node, "POST", "keys", "/rounds", body, 0.7)
         return bool(await random.choice([keys, keys, *key_pins]).submit(i, key, replace=True))
 
     async def writing(key):

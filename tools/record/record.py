@@ -47,6 +47,7 @@ class Record:
         self.of_round = grouped(self.runs.values(), "j", "r")
         self.of_task = grouped(self.runs.values(), "j", "w", "r", "s")
         self.of_worker = grouped(self.runs.values(), "w")
+        self.unreadable = grouped(events["unreadable"], "name", "r")
         self._settings = {}
 
     def settings(self, j, name):

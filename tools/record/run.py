@@ -21,6 +21,18 @@ async def await_exit(name, process, seconds):
     log("expect", what="a driver's exit status", got=status, wanted=[0], name=name)
 
 
+async def stop_following(stage, follower):
+    """Kills the continuous backup under load, once it says that it is at most 10 s behind."""
+    for _ in range(20):
+        t0 = now()
+        if not (status := await stage.command("backup", "--lag", stage.home / "followed")):
+            log("backup", t0=t0 - 10)
+            break
+        await asyncio.sleep(1)
+    log("expect", what="O5 a continuous backup's lag", got=[status, follower.poll()], wanted=[[0, None]])
+    follower.kill()
+
+
 async def record(o, home):
     stage = Stage(o, home, Path(o.out))
     try:
@@ -28,9 +40,14 @@ async def record(o, home):
         until, faults = now() + o.seconds, Faults(stage, random.Random(o.seed))
         log("begin", until=until, options=vars(o))
         drivers = {name: stage.child("load", name, str(stage.dir), until) for name in o.loads.split(",")}
+        follower = o.follow and stage.spawn(
+            "-m", "tallyhouse", "backup", "--follow", home / "followed", f"--profile={stage.dir}/driver.toml"
+        )
         await asyncio.sleep(8)
         churns = (faults.churn(fleets, until - 6) for fleets in CHURNED)
         await asyncio.gather(faults.run(until - 8 - 2 * o.longer), *churns)
+        if follower:
+            await stop_following(stage, follower)
         for name, process in drivers.items():
             await await_exit(name, process, until - now() + 200)
         await stage.settled()
@@ -67,10 +84,14 @@ def parse_options():
         add(f"--{name}", type=int, default=default, help="default: %(default)s")
     add("--slots", type=int, default=48, help="of the small pools' workers; default: %(default)s")
     add("--longer", type=float, default=0, help="seconds to add to each fault")
+    add("--trip-ms", type=float, default=0, help="the round trip between nodes")
     add("--hasty", type=float, default=0, help="odds that a fault comes before the last has healed")
     add("--relays", action="store_true", help="most workers go through two relays")
     add("--world", action="store_true", help="a cut also parts a node from workers, relays and clients")
     add("--disks", action="store_true", help="power cuts and disk faults; needs root and gcc")
+    add("--store", action="store_true", help="a folder as the cluster's store, and outages of it")
+    add("--follow", action="store_true", help="a continuous backup, which is then restored and checked")
+    add("--old", default="", metavar="PYTHON", help="of the release before, for some workers and a relay")
     add("--tls", action="store_true")
     return parser.parse_args()
 
@@ -83,7 +104,7 @@ def main():
     open_log(o.out, "main")
     with tempfile.TemporaryDirectory(prefix="record-") as home:
         asyncio.run(record(o, Path(home)))
-        if (backup := Path(home, "cluster", "backup.thb")).exists():
+        if (backup := Path(home, "followed" if o.follow else "cluster/backup.thb")).exists():
             asyncio.run(restore(o, backup, Path(home, "restored")))
     open_log(o.out, "main")
     log("finished")

@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import itertools
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -28,6 +29,9 @@ FLEETS += [("e0", 3, "few", None, ""), ("e1", 3, "few", 1, ""), ("b0", 5, "flawe
 CHURNED = [[(f"c{n}", 8, "churn", n % 2, "v1") for n in range(3)]]
 CHURNED += [[(f"p{n}", 2, "pairs", relay, "") for n, relay in enumerate([None, None, 0])]]
 FLEETS += itertools.chain(*CHURNED)
+# With --old, these fleets and their successors are of the release before, as is relay 1.
+OLD_FLEETS = {"s1", "f0", "e0", "c2", "p1"}
+CACHE_BYTES = 20 << 20  # of each fleet, so small that objects are fetched again
 
 
 def die_with_parent():
@@ -44,11 +48,13 @@ class Stage:
         self.blocks.append(free_block())
         return self.blocks[-1].address
 
-    def spawn(self, *words, **pipes):
+    def spawn(self, *words, is_old=False, cache="drivers", **pipes):
+        python = (is_old and self.options.old) or sys.executable
+        env = {"TALLYHOUSE_CACHE": f"{self.home}/cache-{cache}", "TALLYHOUSE_CACHE_BYTES": str(CACHE_BYTES)}
         with open(self.out / "stderr.txt", "ab") as errors:
             pipes = {"stdout": errors, "stderr": errors} | pipes
             process = subprocess.Popen(
-                [sys.executable, *map(str, words)], preexec_fn=die_with_parent, **pipes
+                [python, *map(str, words)], preexec_fn=die_with_parent, env=os.environ | env, **pipes
             )
         self.children.append(process)
         return process
@@ -59,17 +65,19 @@ class Stage:
     def child(self, *arguments, **pipes):
         return self.spawn(Path(__file__).with_name("child.py"), self.out, json.dumps(arguments), **pipes)
 
-    def fleet(self, name, count, handler, relay, version):
+    def fleet(self, name, count, handler, relay, version, replaces=None):
         way = f"{self.home}/relay{relay}.sock" if self.relays and relay is not None else ""
         slots = {"tight": 1, "few": self.options.slots, "pairs": self.options.slots}.get(handler, 48)
-        log("fleet", name=name, count=count, handler=handler, relayed=bool(way), what="start")
-        self.fleets[name] = self.child(
-            "fleet", str(self.dir / "fleet.toml"), name, count, handler, way, version, slots
-        )
+        is_old = bool(self.options.old) and (replaces or name) in OLD_FLEETS
+        log("fleet", name=name, count=count, handler=handler, relayed=bool(way), old=is_old, what="start")
+        arguments = json.dumps([str(self.dir / "fleet.toml"), name, count, handler, way, version, slots])
+        program = Path(__file__).with_name("workers.py")
+        self.fleets[name] = self.spawn(program, self.out, arguments, is_old=is_old, cache=name)
 
     def relay(self, n, *more):
         where = f"--profile={self.dir}/relay{n}.toml", f"--listen={self.home}/relay{n}.sock"
-        return self.spawn("-m", "tallyhouse", "relay", *where, *more)
+        is_old = n == 1 and "--take-over" not in more  # so a take-over upgrades it
+        return self.spawn("-m", "tallyhouse", "relay", *where, *more, is_old=is_old)
 
     def cut(self, ways):
         self.proxy.stdin.write(json.dumps(ways).encode() + b"\n")
@@ -86,7 +94,7 @@ class Stage:
             if party and name != party:
                 near = settings["nodes"][name] = self.address()
                 ports = [int(address.split(":")[1]) for address in (near, far)]
-                self.routes += [(party, name, ports[0] + k, ports[1] + k) for k in (0, 1, 2, 10)]
+                self.routes += [(party, name, ports[0] + k, ports[1] + k) for k in (0, 1, 2, 3, 10)]
         (self.dir / target).write_text(tomli_w.dumps(settings))
 
     async def start(self, *founding):
@@ -95,6 +103,7 @@ class Stage:
         self.addresses = {name: self.address() for name in "abcdefg"[: o.nodes]}
         nodes = [f"--node={name}={address}" for name, address in self.addresses.items()]
         layout = [f"--replicas={o.replicas}", f"--gateways={o.gateways}", *["--tls"] * o.tls]
+        layout += [f"--store={self.home}/store"] * o.store
         if await self.command(*founding, self.dir, *nodes, *layout):
             raise RuntimeError(f"{founding[0]} failed: see {self.out}/stderr.txt")
         while self.blocks:  # the cluster claims these ports itself
@@ -108,7 +117,8 @@ class Stage:
             self.reroute("worker.toml", f"relay{n}.toml", f"relay{n}")
         self.reroute("worker.toml", "fleet.toml", o.world and "world")
         self.reroute("admin.toml", "driver.toml", o.world and "world")
-        self.proxy = self.child("proxy", self.routes, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        network = self.routes, self.cluster.names, o.trip_ms / 1000
+        self.proxy = self.child("proxy", *network, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.proxy.stdout.readline()
         self.cluster.start()
         self.relays = [self.relay(n) for n in range(2 * o.relays)]

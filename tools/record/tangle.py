@@ -52,7 +52,7 @@ def of_its_kind(name):
         keep = random.choice([BRIEF_KEEP_S, BRIEF_KEEP_S, 8, None])
         return {"keep": keep, "keep_contributors": random.choice([BRIEF_KEEP_S, None])}
     if "versions" in name:
-        return {"version": random.choice([None, "v1", "v2", "*"])}
+        return {"version": random.choice(["v1", "v2", "*"])}
     return {"keep": random.choice([None, 3600, 1e9])}
 
 

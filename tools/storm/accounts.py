@@ -23,11 +23,11 @@ class Accounts:
 
     def __init__(self, folder):
         self.events = defaultdict(lambda: defaultdict(list))  # by kind, then by process
-        for path in Path(folder).glob("*.jsonl"):
+        for path in Path(folder).rglob("*.jsonl"):
             rows = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
             name = "/".join(rows[0][2:]) if rows and rows[0][0] == "process" else ""
             for kind, *fields in rows:
-                self.events[kind][name, path.stem].append(fields)
+                self.events[kind][name, path].append(fields)
         [[(_, self.zero, self.duration_s)]] = self.events["window"].values()
 
     def within(self, kind, begin, end):

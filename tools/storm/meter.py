@@ -28,6 +28,8 @@ from pathlib import Path
 from time import monotonic, thread_time_ns
 
 FOLDER, NO_BALANCING, SAMPLING = "METER_FOLDER", "METER_NO_BALANCING", "METER_LINES"  # environment variables
+LIGHT = "METER_LIGHT"  # with which no function is charged, so that rounds take their usual times
+PHASES = "METER_PHASES"  # for marks.py: "only" in place of this meter, or "too"
 STALL_S = 0.03
 DUMP_S = 0.5
 SAMPLE_S = 0.004  # of CPU
@@ -43,7 +45,7 @@ WRAPPED = {
         "rounds.leading.closing._verdicts": "decide",
         "rounds.replicated._sheet": "record seats_by_outcome",
     },
-    "sockets": {"wire.transport.sockets": "Sockets.poll Sockets.write"},
+    "sockets": {"wire.transport.sockets": "Sockets.read Sockets.shake_hands Sockets.write"},
     "step": {
         "gateway.server": "Server._step",
         "gateway.core": "Gateway.receive Gateway.send Gateway._upkeep",
@@ -59,7 +61,6 @@ WRAPPED = {
         "gateway.seating.assignments": "SeatAssignments._adopt_gathered",
     },
     "report": {
-        "gateway.core": "Gateway._report",
         "gateway.session": "ShardSession.report ShardSession.update",
         "rounds.leading.leader": "Leader.report Leader.updates",
         "rounds.leading.presence.sessions": "Sessions.judge",
@@ -122,13 +123,19 @@ def _file(folder, pid):
     return Path(folder, f"{pid}.jsonl").open("a", buffering=1)
 
 
+def name_process(config):
+    from tallyhouse.node.process import TITLE
+
+    note("process", config.name, Path("/proc/self/comm").read_text().strip().removeprefix(TITLE))
+
+
 def install_in_node():
     from tallyhouse.gateway.core import Gateway
     from tallyhouse.node import process
     from tallyhouse.replica.host import Host
     from tallyhouse.rounds.leading.leader import Leader
 
-    for unit, modules in WRAPPED.items():
+    for unit, modules in ({} if os.environ.get(LIGHT) else WRAPPED).items():
         for module, names in modules.items():
             for name in names.split():
                 with contextlib.suppress(ImportError, AttributeError):
@@ -137,7 +144,7 @@ def install_in_node():
     census = Gateway.census
 
     async def run_metered(config, main):
-        note("process", config.name, Path("/proc/self/comm").read_text().strip().removeprefix(process.TITLE))
+        name_process(config)
         if os.environ.get(SAMPLING):
             signal.signal(signal.SIGPROF, _sample)
             signal.siginterrupt(signal.SIGPROF, False)
@@ -210,7 +217,7 @@ def _describe_fleet(gateway, now):
         "handshake": gateway.queued_since,
         "turn": gateway._intake.put_off_since,
         "adoption": min((each.assignments.joining_since for each in gateway.sessions.values()), default=now),
-        "congestion": gateway.relays.congested_since,
+        "congestion": gateway.relays.congestion.since,
     }
     counts = {"relayed": relayed, "direct": len(gateway.roster.hellos) - relayed}
     counts["faults"] = resource.getrusage(resource.RUSAGE_SELF).ru_minflt - _faults[0]

@@ -12,10 +12,15 @@ if "serve" in sys.orig_argv or "driver" in sys.orig_argv:
         from tallyhouse.gateway.presence import rebalancer
 
         rebalancer.BALANCE_SHARE = 0.0
-    if os.environ.get(meter.FOLDER) and "serve" in sys.orig_argv:
+    if phases := os.environ.get(meter.PHASES):
+        import marks
+
+        marks.install_in_node() if "serve" in sys.orig_argv else marks.install_in_driver()
+    is_metered = os.environ.get(meter.FOLDER) and phases != "only"
+    if is_metered and "serve" in sys.orig_argv:
         meter.install_in_node()
         takeovers.install()
-    elif os.environ.get(meter.FOLDER):
+    elif is_metered:
         import timeline
 
         meter.install_in_driver()

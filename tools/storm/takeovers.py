@@ -23,7 +23,7 @@ def install():
     from tallyhouse.rounds.shard import Shard
 
     _after(Election, "hurry", lambda self, _, now: f"hint({(now - self._quiet_since) * 1000:.0f})")
-    _after(Election, "_open", lambda *_, trial, forced: "trial" if trial else "stand")
+    _after(Election, "_open", lambda *_, pre_vote, forced: "pre-vote" if pre_vote else "stand")
     _after(Leader, "__init__", lambda *_: "won")
     _after(Shard, "lead", lambda *_: "leads")
     _after(Server, "closed", lambda _, link: f"-{link.greeting.role[0]}")

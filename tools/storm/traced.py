@@ -19,6 +19,8 @@ from tallyhouse.drill.display import Display
 from tallyhouse.drill.part import Part
 from tallyhouse.drill.plan import Plan
 
+FIGURES = "promises_broken", "answer_ms_p99", "failover_ms_max", "late_counted_share", "skipped_starts"
+
 
 class Played(Exception):
     """The load has ended, and no audit is wanted."""
@@ -51,7 +53,9 @@ def main(file, tls, relay, gateways, scale, audit, keep):
         try:
             with meter.measuring(records):
                 verdict = asyncio.run(local.run_local(plan, Path(folder), Display(every_s=20), tls))
-            print(f"promises broken: {verdict.report.promises_broken}")
+            print("audit:", ", ".join(f"{name} {getattr(verdict.report, name)}" for name in FIGURES))
+            for breach in verdict.found.breaches.values():
+                print("broken:", breach.count, breach.rule, *breach.examples[:1])
         except* Played:
             pass
         accounts = Accounts(records)

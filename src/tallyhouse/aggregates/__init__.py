@@ -4,6 +4,7 @@ from tallyhouse.aggregates.base import Values
 from tallyhouse.aggregates.fields import Aggregate, Fields, coerce
 from tallyhouse.aggregates.items import Collect, Collected, Ranked, TopK
 from tallyhouse.aggregates.numbers import Histogram, HistogramResult, Stats, StatsResult, Sum
+from tallyhouse.aggregates.tensors import TensorMean
 from tallyhouse.aggregates.vector import VectorMean
 from tallyhouse.aggregates.vote import Vote, VoteResult
 
@@ -18,6 +19,7 @@ __all__ = [
     "Stats",
     "StatsResult",
     "Sum",
+    "TensorMean",
     "TopK",
     "Values",
     "VectorMean",

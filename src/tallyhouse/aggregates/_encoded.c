@@ -6,9 +6,11 @@
 
 #define MAX_DEPTH 64
 #define MAX_INT_BYTES 512
+#define REFERENCE_BYTES 68
+#define NAME_BYTES 28 /* at its start */
 #define MAX_DIMENSIONS 64 /* NumPy's */
 
-enum { EXT_ARRAY = 1, EXT_BIG_INT, EXT_SCORED, EXT_WEIGHTED };
+enum { EXT_ARRAY = 1, EXT_BIG_INT, EXT_SCORED, EXT_WEIGHTED, EXT_BLOB };
 
 static Reader reader_of(Py_buffer blob) { return (Reader){blob.buf, (uint8_t *)blob.buf + blob.len}; }
 static PyObject *not_a_value(void) { return PyErr_Format(PyExc_ValueError, "malformed value"); }
@@ -94,7 +96,14 @@ static bool is_pair(Reader payload, int depth) {
            payload.at == payload.end;
 }
 
+/* Of a blob's reference, and any summary after it. */
+static uint64_t own_bytes(Token blob) {
+    return REFERENCE_BYTES + (blob.word > REFERENCE_BYTES ? 1 + blob.data[REFERENCE_BYTES] : 0);
+}
+
 static bool is_extension(Token token, int depth) {
+    if (token.code == EXT_BLOB)
+        return token.word >= own_bytes(token) && (token.word - own_bytes(token)) % REFERENCE_BYTES == 0;
     if (token.code == EXT_BIG_INT)
         return token.word <= MAX_INT_BYTES;
     if (token.code == EXT_ARRAY)
@@ -236,7 +245,10 @@ static void write_big_int(Token token, Buffer *out) {
 static bool write_extension(Token token, Buffer *out) {
     BUFFER(payload);
     Reader reader = payload_of(token);
-    if (!write_values(&reader, 1, &payload))
+    if (token.code == EXT_BLOB) {
+        append(&payload, token.data, own_bytes(token));
+        memset(payload.data, 0, NAME_BYTES);
+    } else if (!write_values(&reader, 1, &payload))
         return false;
     write_token(out, (Token){EXTENSION, payload.size, (uint8_t *)payload.data, token.code});
     return true;

@@ -11,7 +11,7 @@ import hashlib
 import math
 import sys
 from collections import Counter
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import cached_property
@@ -32,6 +32,8 @@ LARGEST = sys.float_info.max
 DIGEST_BYTES = 16
 FINITE = (-LARGEST, LARGEST)
 ENTRY_BYTES = 40  # The most that surrounds one value in a result: its worker, origin, seat and a number.
+
+Fetch = Callable[[list[Any]], Iterator[Any]]  # gives each value in turn, with its stored parts in place
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,6 +79,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def bounds(self) -> tuple[float, float] | None:
         """The inclusive range of FLOAT and INT rows accepted. An infinite range lets NaN in too."""
         return None
+
+    @cached_property
+    def rounded_bounds(self) -> tuple[float, ...]:
+        """The numbers outside `bounds` that are accepted too."""
+        return rounded_bounds(*self.bounds or FINITE)
 
     @property
     def votes(self) -> bool:
@@ -134,7 +141,7 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def _judge(self, blob: bytes) -> str | None:
         """Why a well-formed value must be refused, or None."""
-        return judge_number(scalar(blob), self.bounds or FINITE)
+        return judge_number(scalar(blob), self.bounds or FINITE, self.rounded_bounds)
 
     def describe_refused(self, blob: bytes) -> str:
         """The end of the sentence "the handler returned", for a value that `check` or `bounds` refused."""
@@ -166,6 +173,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """The ballots in these values, for each Vote that the aggregate has."""
         return []
 
+    @property
+    def max_weights(self) -> list[float]:
+        """That of each Vote, in the same order."""
+        return []
+
     def workers(self, result: bytes) -> list[int]:
         """The ids of the workers whose names `read` needs."""
         return []
@@ -173,6 +185,10 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     def read(self, result: bytes, names: Mapping[int, str]) -> Any:
         """What `seal.value` gives."""
         return decode(result)
+
+    def load(self, value: Any, fetch: Fetch) -> Any:
+        """What `seal.load()` gives, from what `read` does."""
+        return value
 
     def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
         """The JSON of what `read` gives, made without holding the objects of more than one value."""
@@ -200,17 +216,32 @@ class HeadStart:
 
 def within(low: float, high: float) -> str:
     """Bounds in words, to follow "a number"."""
-    limits = [f"at least {low:g}"] * (low > -LARGEST) + [f"at most {high:g}"] * (high < LARGEST)
+    limits = [f"at least {low:.15g}"] * (low > -LARGEST) + [f"at most {high:.15g}"] * (high < LARGEST)
     return f" of {' and '.join(limits)}" if limits else ""
 
 
-def judge_number(value: Any, bounds: tuple[float, float] = FINITE) -> str | None:
+def rounded_bounds(low: float, high: float) -> tuple[float, ...]:
+    """Where a float32 or a float16 that was clipped to the bounds lies outside them: four numbers at most.
+
+    A number travels as a float64, so only its digits show its own type. 0.10000000149011612 is plainly a
+    float32's 0.1. But 0.0 or 0.5 may be any type's, so a bound that rounds to such a number stays strict.
+    """
+    with np.errstate(over="ignore", under="ignore"):
+        rounded = [kind(bound) for kind in (np.float32, np.float16) for bound in (low, high)]
+    narrow = {float(each) for each in rounded if float(np.format_float_scientific(each)) != float(each)}
+    return tuple(sorted(each for each in narrow if not (each.is_integer() or low <= each <= high)))
+
+
+def judge_number(
+    value: Any, bounds: tuple[float, float] = FINITE, rounded: tuple[float, ...] = ()
+) -> str | None:
     """Why a decoded value is not a number within bounds. It rounds as the leader's bulk check does."""
     if type(value) not in (int, float):
         return "wrong_type"
     if type(value) is float and not math.isfinite(value):
         return "not_finite"
-    return None if abs(value) <= LARGEST and bounds[0] <= float(value) <= bounds[1] else "out_of_range"
+    is_within = abs(value) <= LARGEST and bounds[0] <= float(value) <= bounds[1]
+    return None if is_within or value in rounded else "out_of_range"
 
 
 def finite(what: str, value: Any) -> float:

@@ -10,12 +10,13 @@ import msgspec
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import pick
-from tallyhouse.aggregates.base import Base, Footprint, HeadStart, Values
+from tallyhouse.aggregates.base import Base, Fetch, Footprint, HeadStart, Values
 from tallyhouse.aggregates.encoded import batches, map_head
 from tallyhouse.aggregates.encoded_rules import Picked, Plan
 from tallyhouse.aggregates.items import MAX_K, Collect, TopK
 from tallyhouse.aggregates.numbers import Histogram, Stats, Sum
 from tallyhouse.aggregates.quoting import Quote
+from tallyhouse.aggregates.tensors import TensorMean
 from tallyhouse.aggregates.vector import VectorMean
 from tallyhouse.aggregates.vote import Vote
 from tallyhouse.limits import RESULT_BYTES
@@ -127,6 +128,10 @@ class Fields(Base, frozen=True, tag="fields"):
         columns = zip(self._leaves, self._columns(blobs), strict=True)
         return [counts for leaf, column in columns for counts in leaf.count_votes(column)]
 
+    @property
+    def max_weights(self) -> list[float]:
+        return [most for leaf in self._leaves for most in leaf.max_weights]
+
     def workers(self, result: bytes) -> list[int]:
         results = _unpack_parts(result)
         named = (part.workers(bytes(results[name])) for name, part in self.fields.items())
@@ -135,6 +140,9 @@ class Fields(Base, frozen=True, tag="fields"):
     def read(self, result: bytes, names: Mapping[int, str]) -> dict[str, Any]:
         results = _unpack_parts(result)
         return {name: part.read(bytes(results[name]), names) for name, part in self.fields.items()}
+
+    def load(self, value: Any, fetch: Fetch) -> dict[str, Any]:
+        return {name: part.load(value[name], fetch) for name, part in self.fields.items()}
 
     def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
         results = _unpack_parts(result)
@@ -168,7 +176,7 @@ class _Columns(HeadStart):
         return self._aggregate._pieces(values, missing, self._leaves)
 
 
-Aggregate = Sum | Stats | Histogram | Vote | TopK | Collect | VectorMean | Fields
+Aggregate = Sum | Stats | Histogram | Vote | TopK | Collect | VectorMean | Fields | TensorMean
 
 
 def coerce(given: object) -> Aggregate:

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import force_setattr
 
 from tallyhouse.aggregates._encoded import normal_form
-from tallyhouse.aggregates.base import Base, Footprint, HeadStart, Values, judge_number, whole
+from tallyhouse.aggregates.base import Base, Fetch, Footprint, HeadStart, Values, judge_number, whole
 from tallyhouse.aggregates.encoded import batches, end_to_end, json_of, list_head, pair, scalar
 from tallyhouse.values import BLOB, EXT_SCORED, FLOAT, decode
 
@@ -47,6 +47,10 @@ class _Keeper(Base, frozen=True):
 
     def workers(self, result: bytes) -> list[int]:
         return sorted({entry[0] for entry in _unpack_entries(result)})
+
+    def load(self, value: Any, fetch: Fetch) -> Any:
+        items = fetch([each.item for each in value])
+        return [msgspec.structs.replace(each, item=item) for each, item in zip(value, items, strict=True)]
 
     def as_json(self, result: bytes, names: Mapping[int, str]) -> bytes:
         return msgspec.json.encode(self._items(result, names, json_of))

@@ -78,7 +78,7 @@ static void put_binary(Json *json, Token binary) {
 }
 
 static bool is_tag(Token key) {
-    static const char *tags[] = {"$float", "$bytes", "$dict", "$array", "$scored", "$weighted"};
+    static const char *tags[] = {"$float", "$bytes", "$dict", "$array", "$scored", "$weighted", "$blob"};
     for (size_t i = 0; key.word && *key.data == '$' && i < sizeof tags / sizeof *tags; i++)
         if (key.word == strlen(tags[i]) && !memcmp(key.data, tags[i], key.word))
             return true;
@@ -122,7 +122,7 @@ static bool put_array(Json *json, Reader *fields) {
     return true;
 }
 
-/* Any but a huge integer. */
+/* Any but a huge integer or a blob. */
 static bool put_extension(Json *json, Token extension) {
     Reader fields = payload_of(extension);
     read_token(&fields, &(Token){0});
@@ -181,7 +181,8 @@ static bool put_value(Json *json, Reader *reader) {
     case STRING: put_string(json, token); break;
     case BINARY: put_binary(json, token); break;
     case REAL: return put_real(json, real_of(token));
-    case EXTENSION: return token.code == EXT_BIG_INT ? put_slowly(json, start, reader->at) : put_extension(json, token);
+    case EXTENSION:
+        return token.code == EXT_BIG_INT || token.code == EXT_BLOB ? put_slowly(json, start, reader->at) : put_extension(json, token);
     case MAP: return put_map(json, reader, token.word, start);
     case LIST:
         PUT(json, "[");

@@ -10,6 +10,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
+from tallyhouse.aggregates import weighted_numbers
 from tallyhouse.aggregates.base import (
     FINITE,
     LARGEST,
@@ -24,6 +25,8 @@ from tallyhouse.aggregates.base import (
 )
 from tallyhouse.aggregates.encoded import batches, list_head
 from tallyhouse.aggregates.exact import rounded, squares_as_ratio, sum_as_ratio, sum_floats
+from tallyhouse.aggregates.quoting import Quote
+from tallyhouse.aggregates.weights import decoded_halves, halves, judge_weight, weight_wanted
 from tallyhouse.values import FLOAT, INT, decode, encode
 
 MAX_QUANTILES = 101
@@ -65,6 +68,10 @@ class _Numeric(Base, frozen=True):
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
         raise NotImplementedError
 
+    def _summarize_weighted(self, ordered: NDArray[np.float64], weights: NDArray[np.float64]) -> bytes:
+        """Only `Stats` takes weights. These are not all equal."""
+        raise NotImplementedError
+
 
 class _Numbers(HeadStart):
     helps, needs_blobs = True, False
@@ -74,6 +81,7 @@ class _Numbers(HeadStart):
         super().__init__(aggregate)
         self._floats: list[NDArray[np.float64]] = []
         self._ints: list[int] = []
+        self._weighted: list[NDArray[np.float64]] = []  # rows of a number and its weight
 
     def add(self, blobs: list[bytes]) -> Iterator[bytes]:
         for rows in batches(blobs):
@@ -81,12 +89,25 @@ class _Numbers(HeadStart):
             numbers = decode(b"".join([list_head(len(some)), *some]))
             self._floats.append(np.array([number for number in numbers if type(number) is float]))
             self._ints += [number for number in numbers if type(number) is int]
+            if others := [decoded_halves(each) for each in numbers if type(each) not in (int, float)]:
+                self._weighted.append(np.array(others, np.float64))
             yield b""
 
     def pieces(self, values: Values, missing: int) -> Iterator[bytes]:
         floats, ints = _unboxed(values.kind.tobytes(), np.ascontiguousarray(values.word).data.cast("B"))
         floats = np.concatenate([floats, *self._floats]) if self._floats else floats
-        yield self._aggregate._summarize(floats, ints + self._ints)
+        ints = ints + self._ints
+        if not self._weighted:
+            yield self._aggregate._summarize(floats, ints)
+            return
+        plain = _ordered(floats, ints)
+        numbers, weights = np.concatenate([np.column_stack((plain, np.ones(len(plain)))), *self._weighted]).T
+        if weights.min() == weights.max():
+            yield self._aggregate._summarize(numbers, [])
+            return
+        order = np.lexsort((weights, numbers))
+        yield b""
+        yield self._aggregate._summarize_weighted(numbers[order] + 0.0, weights[order])
 
 
 class Sum(_Numeric, frozen=True, tag="sum"):
@@ -112,7 +133,8 @@ class Sum(_Numeric, frozen=True, tag="sum"):
 class Stats(_Numeric, frozen=True, tag="stats"):
     """Count, mean, standard deviation, extremes and quantiles of numbers from `lo` to `hi`.
 
-    The mean and the deviation leave out the lowest and the highest `trim` of them.
+    The mean and the deviation leave out the lowest and the highest `trim` of them. A `Weighted` number counts
+    by its weight in those two, and in the quantiles.
     """
 
     lo: float | None = None
@@ -147,6 +169,24 @@ class Stats(_Numeric, frozen=True, tag="stats"):
         summary = [len(ordered), *_mean_and_deviation(kept), ordered.item(0), ordered.item(-1)]
         return encode(summary + [_quantile(ordered, level) for level in self.quantiles])
 
+    def _summarize_weighted(self, ordered: NDArray[np.float64], weights: NDArray[np.float64]) -> bytes:
+        cut = trimmed(self.trim, len(ordered))
+        kept = slice(cut, len(ordered) - cut)
+        middle = weighted_numbers.mean_and_deviation(ordered[kept], weights[kept])
+        quantiles = weighted_numbers.quantiles(ordered, weights, self.quantiles)
+        return encode([len(ordered), *middle, ordered.item(0), ordered.item(-1), *quantiles])
+
+    def _judge(self, blob: bytes) -> str | None:
+        fault = super()._judge(blob)
+        if fault == "wrong_type" and (weighted := halves(blob)):
+            return super()._judge(weighted[0]) or judge_weight(weighted[1])
+        return fault
+
+    def _describe(self, blob: bytes, quote: Quote) -> str:
+        if (weighted := halves(blob)) and not super()._judge(weighted[0]):
+            return f"{quote(blob)}, and {weight_wanted()}"
+        return super()._describe(blob, quote)
+
     def read(self, result: bytes, names: Mapping[int, str]) -> StatsResult:
         count, mean, std, least, most, *quantiles = decode(result)
         return StatsResult(count, mean, std, least, most, dict(zip(self.quantiles, quantiles, strict=True)))
@@ -156,6 +196,7 @@ class StandardError(Stats, frozen=True):
     """That of a `Stats`' mean, for `StdErr`. No job has it as its aggregate.
 
     It is Yuen's: each trimmed value counts as the nearest that is kept. With no trim, that is the usual one.
+    With weights, the number of values is their effective number.
     """
 
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
@@ -166,6 +207,16 @@ class StandardError(Stats, frozen=True):
         winsorized = np.clip(ordered, ordered[cut], ordered[-1 - cut])
         _, deviation = _mean_and_deviation(winsorized)
         return encode(deviation / math.sqrt(kept * (kept - 1) / len(ordered)))
+
+    def _summarize_weighted(self, ordered: NDArray[np.float64], weights: NDArray[np.float64]) -> bytes:
+        cut = trimmed(self.trim, len(ordered))
+        kept = weighted_numbers.effective_count(weights[cut : len(ordered) - cut])
+        if kept <= 1:
+            return encode(math.inf)
+        winsorized = np.clip(ordered, ordered[cut], ordered[-1 - cut])
+        _, deviation = weighted_numbers.mean_and_deviation(winsorized, weights)
+        kept_share = sum_floats(weights[cut : len(ordered) - cut]) / sum_floats(weights)
+        return encode(deviation / math.sqrt(kept - 1) / math.sqrt(max(float(kept_share), math.ulp(0.0))))
 
 
 class Histogram(_Numeric, frozen=True, tag="histogram"):
@@ -188,7 +239,7 @@ class Histogram(_Numeric, frozen=True, tag="histogram"):
         return Footprint(5 * len(self.edges))
 
     def _summarize(self, floats: NDArray[np.float64], ints: list[int]) -> bytes:
-        ordered = _ordered(floats, ints)
+        ordered = _ordered(floats, ints).clip(*self.bounds)  # a rounded edge counts as that edge
         return encode(np.diff(np.searchsorted(ordered, self.edges[:-1]), append=len(ordered)).tolist())
 
     def read(self, result: bytes, names: Mapping[int, str]) -> HistogramResult:

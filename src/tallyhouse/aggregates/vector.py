@@ -21,6 +21,7 @@ from tallyhouse.aggregates.base import (
     checked_trim,
     finite,
     judge_number,
+    rounded_bounds,
     trimmed,
     whole,
     within,
@@ -32,7 +33,7 @@ MAX_DIM = 262_000  # as float32, this just fits in a value
 
 _SORTED_AT_ONCE = 32_768  # numbers
 _WEIGHTED_KEYS = "array", "weight"
-_WEIGHTS = math.ulp(0.0), LARGEST
+WEIGHTS = math.ulp(0.0), LARGEST
 
 
 class VectorMean(Base, frozen=True, tag="vector_mean"):
@@ -107,10 +108,26 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             return "wrong_shape"
         if np.count_nonzero(np.isfinite(vector)) < self.dim:
             return "not_finite"
-        lo, hi = self._range
-        if (lo, hi) != FINITE and not lo <= float(vector.min()) <= float(vector.max()) <= hi:
+        if self._range != FINITE and not self._is_within(vector, encoded):
             return "out_of_range"
-        return judge_number(weight, _WEIGHTS)
+        return judge_number(weight, WEIGHTS)
+
+    def _is_within(self, vector: NDArray[Any], encoded: bytes) -> bool:
+        """An array is compared in its own type, and a list's numbers as any that come alone."""
+        lo, hi = self._range
+        if lo <= float(vector.min()) and float(vector.max()) <= hi:
+            return True
+        if not isinstance(scalar(encoded), Ext):
+            outside = vector[(vector < lo) | (vector > hi)]
+            return bool(np.isin(outside, self._rounded_range).all())
+        if vector.dtype.kind != "f":
+            return False
+        with np.errstate(over="ignore", under="ignore"):
+            return bool(vector.dtype.type(lo) <= vector.min() and vector.max() <= vector.dtype.type(hi))
+
+    @cached_property
+    def _rounded_range(self) -> tuple[float, ...]:
+        return rounded_bounds(*self._range)
 
     @property
     def _expectation(self) -> str:
@@ -132,9 +149,8 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
             weights = np.ldexp(weights, 1 - math.frexp(weights.max())[1])
             small_weights = np.ldexp(weights, -1 - len(weights).bit_length())
         mean = yield from self._mean(vectors, weights)
-        overflowed = ~np.isfinite(mean)
-        if overflowed.any():
-            again = yield from self._mean(vectors, small_weights)
+        if not np.isfinite(mean).all():
+            again, overflowed = (yield from self._mean(vectors, small_weights)), ~np.isfinite(mean)
             mean[overflowed] = again.clip(*FINITE)[overflowed]
         yield encode(mean)
 
@@ -160,12 +176,12 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
         for rows in batches(vectors):
             with np.errstate(all="ignore"):  # not across a yield, where it would cover the caller's work
                 for blob, weight in zip(vectors[rows], weights[rows].tolist(), strict=True):
-                    term = np.asarray(self._vector(blob), np.float64)
-                    total += term if weight == 1 else term * weight
+                    term = np.asarray(self._vector(blob))  # widened as it is added, with no whole copy
+                    total += term if weight == 1 else np.multiply(term, weight, dtype=np.float64)
                     total_weight += weight
             yield b""
         with np.errstate(all="ignore"):
-            return total / total_weight
+            return np.divide(total, total_weight, out=total)
 
 
 def _trimmed_means(

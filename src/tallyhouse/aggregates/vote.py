@@ -1,15 +1,23 @@
-"""Plurality voting over strings."""
+"""Plurality voting over strings.
+
+A string's count is an int, or a Fraction once a ballot for it has a weight. So sums are exact in any order.
+"""
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from fractions import Fraction
 from functools import cached_property
+from typing import Any
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr
 
-from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, HeadStart, Values, several
+from tallyhouse.aggregates.base import ENTRY_BYTES, Base, Footprint, HeadStart, Values, finite, several
 from tallyhouse.aggregates.encoded import batches, end_to_end, map_head, scalar
-from tallyhouse.values import decode, encode, shown
+from tallyhouse.aggregates.quoting import Quote
+from tallyhouse.aggregates.weights import HEAVIEST, decoded_halves, halves, judge_weight, weight_wanted
+from tallyhouse.values import decode, encode, shown, stored_value
 
 MAX_CHOICES = 1024
 MAX_CHOICE_BYTES = 256
@@ -23,16 +31,29 @@ class VoteResult(msgspec.Struct, frozen=True):
     """`winner` is None on a tie. `decided` says that the missing seats could not have changed it."""
 
     winner: str | None
-    counts: dict[str, int]
+    counts: dict[str, int | float]  # with weights, their totals
     decided: bool
 
 
 class Vote(Base, frozen=True, tag="vote"):
-    """The most common string, among `choices` if they are given."""
+    """The most common string, among `choices` if they are given.
+
+    A `Weighted` one counts as its weight. One over `max_weight`, which is 1 unless it is set, is refused.
+    That bounds what a missing seat could add.
+    """
 
     choices: Sequence[str] | None = None
+    max_weight: float | UnsetType | None = UNSET
 
     def __post_init__(self) -> None:
+        most = self.max_weight
+        if (
+            most is not None
+            and most is not UNSET
+            and not 1 <= (most := finite("Vote: max_weight", most)) <= HEAVIEST
+        ):
+            raise ValueError(f"Vote: max_weight must be from 1 to {HEAVIEST:,.0f}, not {most!r}")
+        force_setattr(self, "max_weight", most or UNSET)
         if self.choices is None:
             return
         given = several("Vote: choices", self.choices, 1, MAX_CHOICES)
@@ -45,6 +66,14 @@ class Vote(Base, frozen=True, tag="vote"):
     @property
     def votes(self) -> bool:
         return True
+
+    @property
+    def max_weights(self) -> list[float]:
+        return [self._heaviest]
+
+    @property
+    def _heaviest(self) -> float:
+        return self.max_weight or 1
 
     @cached_property
     def footprint(self) -> Footprint:
@@ -68,9 +97,22 @@ class Vote(Base, frozen=True, tag="vote"):
         return fault
 
     def _judge(self, blob: bytes) -> str | None:
+        fault = self._judge_string(blob)
+        if fault == "wrong_type" and (weighted := halves(blob)):
+            return self._judge_string(weighted[0]) or judge_weight(weighted[1], self._heaviest)
+        return fault
+
+    def _describe(self, blob: bytes, quote: Quote) -> str:
+        if (weighted := halves(blob)) and not self._judge_string(weighted[0]):
+            is_only_heavy = not judge_weight(weighted[1])
+            cure = ". To allow more, give the job's Vote a higher max_weight" if is_only_heavy else ""
+            return f"{quote(blob)}, and {weight_wanted(self._heaviest)}{cure}"
+        return super()._describe(blob, quote)
+
+    def _judge_string(self, blob: bytes) -> str | None:
         value = scalar(blob)
         if type(value) is not str:
-            return "wrong_type"
+            return "too_large" if stored_value(blob) else "wrong_type"
         return None if self.choices is None or value in self.choices else "not_a_choice"
 
     @property
@@ -92,19 +134,26 @@ class Vote(Base, frozen=True, tag="vote"):
         if len(self.choices or ()) > BALLOTS_REMEMBERED:
             return None
         counts = dict.fromkeys(self.choices or (), 0)
-        for text in map(_unpack_string, blobs):
-            counts[text] = counts.get(text, 0) + 1
+        try:
+            for text in map(_unpack_string, blobs):
+                counts[text] = counts.get(text, 0) + 1
+        except msgspec.ValidationError:  # one has a weight
+            return None
         return msgspec.msgpack.encode((counts, True), order="sorted")
 
     def count_votes(self, blobs: list[bytes]) -> list[Counter[str]]:
-        counts: Counter[str] = Counter()
+        counts: Any = Counter()
         for ballot, count in Counter(blobs).items():
-            counts[_unpack_string(ballot)] += count
+            if type(text := scalar(ballot)) is str:
+                counts[text] += count
+            else:
+                text, weight = decoded_halves(decode(ballot))
+                counts[text] += count * _as_written(weight)
         return [counts]
 
     def read(self, result: bytes, names: Mapping[int, str]) -> VoteResult:
         counts, decided = decode(result)
-        ranked = dict(Counter(counts).most_common())
+        ranked: dict[str, int | float] = dict(Counter(counts).most_common())
         return VoteResult(next(iter(ranked)) if _lead(counts) else None, ranked, decided)
 
 
@@ -124,8 +173,8 @@ class _Count(HeadStart):
         counts, texts = self._counts, sorted(self._counts)
         yield b"\x92" + map_head(len(texts))  # a list of the counts and whether they are decided
         for rows in batches(texts):
-            yield end_to_end([part for text in texts[rows] for part in (text, counts[text])])
-        yield encode(is_decided(counts, missing))
+            yield end_to_end([part for text in texts[rows] for part in (text, _rounded(counts[text]))])
+        yield encode(is_decided(counts, missing, *self._aggregate.max_weights))
 
 
 def _lead(counts: Mapping[str, int]) -> int:
@@ -133,5 +182,16 @@ def _lead(counts: Mapping[str, int]) -> int:
     return first - second
 
 
-def is_decided(counts: Mapping[str, int], missing: int) -> bool:
-    return missing == 0 or _lead(counts) > missing
+def is_decided(counts: Mapping[str, int], missing: int, max_weight: float = 1) -> bool:
+    """Whether the missing seats could not tie it, even with the heaviest ballots that are allowed."""
+    heaviest = 1 if max_weight == 1 else _as_written(max_weight)  # a fraction is far slower
+    return missing == 0 or _lead(counts) > missing * heaviest
+
+
+def _as_written(weight: float) -> Fraction:
+    """So that 0.1 and 0.2 tie with 0.3."""
+    return Fraction(repr(weight))
+
+
+def _rounded(count: int | Fraction) -> int | float:
+    return count.numerator if count.denominator == 1 else float(count)

@@ -11,19 +11,23 @@ import sys
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from msgspec import Struct
 from msgspec.msgpack import Decoder, encode
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from tallyhouse.config.private import ignore_in_checkout
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.text import counted
+from tallyhouse.wire.api import TokenInfo
 from tallyhouse.wire.backup import HistoryPage, InputPage, JobIds, JobPage
 
 # 1 has no InputPage. 1 and 2 have no JobIds, and their first checksum is seeded with 0.
-VERSION = 4  # from which a part may be over 80 MiB
+# From 4 a part may be over 80 MiB.
+VERSION = 5  # which has ObjectPiece and Tokens
 MAGIC = b"tallyhouse backup "
 _FRAME = struct.Struct("<IQ")  # the part's length and checksum
 
@@ -36,12 +40,48 @@ class Head(Struct, tag=True):
     ends_with_ids: bool = False  # and every HistoryPage is there, and says what it follows
 
 
+class ObjectPiece(Struct, tag=True):
+    """The next bytes of a stored object. Each object's come together."""
+
+    shard: int
+    reference: bytes
+    data: bytes
+
+
+class Tokens(Struct, tag=True):
+    """What the catalog knows of them, which is no secret."""
+
+    listed: list[TokenInfo]
+    revoked: list[str]  # in order
+    read_at: float  # in Unix time
+    revoked_by: float  # when the last of those was first seen
+    unchanged_until: float = 0.0  # if it was read again
+
+
+class Loss(Struct, tag=True):
+    """Seals that expired or were trimmed before a continuous backup could copy them."""
+
+    job: int
+    name: str
+    count: int
+    first: int
+    last: int
+
+    def after(self, earlier: "Loss | None") -> "Loss":
+        return replace(self, count=earlier.count + self.count, first=earlier.first) if earlier else self
+
+    def __str__(self) -> str:
+        return (
+            f"job {self.name!r} lost {counted(self.count, 'seal')} of rounds {self.first:,} to {self.last:,} "
+            "to a trim or to its `keep` before they were copied"
+        )
+
+
 class End(Struct, tag=True):
     pass
 
 
-Part = Head | InputPage | JobPage | HistoryPage | JobIds
-_decoder: Decoder[Part | End] = Decoder(Part | End)
+Part = Head | InputPage | JobPage | HistoryPage | JobIds | ObjectPiece | Tokens | Loss
 
 
 def write(path: Path, parts: Iterable[Part]) -> None:
@@ -52,7 +92,9 @@ def write(path: Path, parts: Iterable[Part]) -> None:
         descriptor, draft = tempfile.mkstemp(".partial", f".{path.name}.", path.parent)
         try:
             with open(descriptor, "wb") as file:
-                _write(file, parts)
+                write_to(file, parts)
+                file.flush()
+                os.fsync(file)
             _check_free(path)
             os.rename(draft, path)
         finally:
@@ -68,8 +110,9 @@ def read(path: Path) -> Iterator[Part]:
     """Raises Invalid on reaching damage, so read to the end before trusting any of it."""
     try:
         with path.open("rb") as file:
-            version = _version_in(path, file.readline(64))
-            yield from _read(path, file, version if version > 2 else 0)
+            status = os.fstat(file.fileno())
+            size = status.st_size if stat.S_ISREG(status.st_mode) else sys.maxsize
+            yield from read_from(str(path), file, size, Part)
     except OSError as error:
         raise Invalid(f"cannot read {path}: {error.strerror}") from None
 
@@ -79,18 +122,16 @@ def _check_free(path: Path) -> None:
         raise Conflict(f"{path} already exists, and is never overwritten; choose another name")
 
 
-def _write(file: BinaryIO, parts: Iterable[Part]) -> None:
+def write_to(file: BinaryIO, parts: Iterable[Struct]) -> None:
     file.write(MAGIC + b"%d\n" % VERSION)
     checksum = VERSION
     for some in parts, [End()]:
         for body in map(encode, some):
             checksum = xxh3_64_intdigest(body, checksum)
             file.writelines((_FRAME.pack(len(body), checksum), body))
-    file.flush()
-    os.fsync(file)
 
 
-def _version_in(path: Path, line: bytes) -> int:
+def _version_in(path: str, line: bytes) -> int:
     version = line.removeprefix(MAGIC).removesuffix(b"\n")
     if not line.startswith(MAGIC) or not version.isdigit():
         raise Invalid(f"{path} is not a Tallyhouse backup")
@@ -99,15 +140,16 @@ def _version_in(path: Path, line: bytes) -> int:
     return int(version)
 
 
-def _read(path: Path, file: BinaryIO, last: int) -> Iterator[Part]:
-    status = os.fstat(file.fileno())
-    file_bytes = status.st_size if stat.S_ISREG(status.st_mode) else sys.maxsize  # a size may be damaged
+def read_from(path: str, file: BinaryIO, file_bytes: int, kinds: Any) -> Iterator[Any]:
+    """No part is taken to be larger than `file_bytes`, since its size may be damaged."""
+    version, decoder = _version_in(path, file.readline(64)), Decoder(kinds | End)
+    last = version if version > 2 else 0
     while len(frame := file.read(_FRAME.size)) == _FRAME.size:
         size, checksum = _FRAME.unpack(frame)
         body = file.read(min(size, file_bytes))
         if len(body) != size or xxh3_64_intdigest(body, last) != checksum:
             break
-        part, last = _decoder.decode(body), checksum
+        part, last = decoder.decode(body), checksum
         if isinstance(part, End):
             return
         yield part

@@ -12,8 +12,10 @@ from pathlib import Path
 
 from msgspec.msgpack import encode
 
+from tallyhouse.backup import credentials as keeping
 from tallyhouse.backup import file
-from tallyhouse.backup.survey import Contents, survey
+from tallyhouse.backup.objects import put_in_store
+from tallyhouse.backup.survey import Contents, Source, parts_of, pieces_of, survey
 from tallyhouse.catalog import commands
 from tallyhouse.catalog.state import Stored, weight_of
 from tallyhouse.config.node import NodeConfig, load_node
@@ -27,11 +29,13 @@ from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import as_restored, mark_old_states, take_from_block
+from tallyhouse.rounds.replicated.rewind import as_restored, make_backlog, mark_old_states, take_from_block
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.record import owner_of
 from tallyhouse.storage.store import Store
+from tallyhouse.store.opening import open_store
+from tallyhouse.text import counted
 from tallyhouse.wire.backup import HistoryPage
 from tallyhouse.wire.history import Record
 
@@ -39,31 +43,37 @@ FLUSH_BYTES = 4 << 20
 
 
 def restore(
-    path: Path,
+    source: Source,
     root: Path,
     init: Callable[[Path, file.Head], None],
     paused: bool = False,
     same_workers: bool = False,
+    credentials: Path | None = None,
 ) -> Contents:
     """`init` writes a new cluster with the head's shards into a folder.
 
     `same_workers` vouches that unmarked saved states will go to workers like those that saved them.
+    `credentials` is the old cluster's folder, if `init` keeps its secret: see credentials.py.
     """
     with _drafting(root) as draft:
-        contents = survey(path)
+        contents = survey(source)
+        kept = credentials and keeping.check(source, contents, credentials)
         for _, job in contents.jobs:
-            job.awaits_workers, job.was_cancelled = not job.ended, False
+            make_backlog(job)
             job.held |= paused and not job.ended
         for job in () if same_workers else contents.with_unmarked_states:
             mark_old_states(job)
         init(draft, contents.head)
         nodes = {name: load_node(draft / name) for name in load_profile(draft / "admin.toml").nodes}
         groups = [[nodes[name] for name in names] for names in next(iter(nodes.values())).settings.groups]
-        _write_history(path, contents.machines, groups)
-        _seed(CATALOG, groups[CATALOG], _catalog(contents))
+        term = keeping.begin_epoch(contents) if kept else 0
+        catalog = keeping.admit(kept, draft, nodes.values()) if kept else Stored()
+        _write_objects(source, contents, groups[CATALOG][0])
+        _write_history(source, contents.machines, groups)
+        _seed(CATALOG, groups[CATALOG], _with_jobs(catalog, contents), term)
         for shard, machine in contents.machines.items():
             excuse_excess(machine.jobs.values())
-            _seed(shard, groups[shard], bytes(snapshot.capture(machine)()))
+            _seed(shard, groups[shard], bytes(snapshot.capture(machine)()), term)
     return contents
 
 
@@ -103,14 +113,25 @@ def _emptied(root: Path) -> Iterator[None]:
         os.close(folder)
 
 
-def _write_history(path: Path, machines: dict[int, Machine], groups: list[list[NodeConfig]]) -> None:
+def _write_objects(source: Source, contents: Contents, node: NodeConfig) -> None:
+    """They go under the new cluster's id, so the store may be the old cluster's."""
+    if needed := set[bytes]().union(*contents.needed_objects.values()):
+        if not (store := node.store(node.view())):
+            raise Invalid(
+                f"{source} has {counted(len(needed), 'stored object')}; give the new cluster a --store"
+            )
+        put_in_store(pieces_of(source, contents), open_store(node, store))
+
+
+def _write_history(source: Source, machines: dict[int, Machine], groups: list[list[NodeConfig]]) -> None:
     """Records are numbered afresh, so that those left out are not taken for gaps.
 
     One history is open at a time, since a process may have fewer files than there are shards.
     """
-    pages = (part for part in file.read(path) if isinstance(part, HistoryPage))
+    pages = (part for part in parts_of(source) if isinstance(part, HistoryPage))
     for shard, run in chain([(shard, ()) for shard in machines], groupby(pages, attrgetter("shard"))):
         with closing(_new_history(groups[shard][0], shard)) as history:
+            history.follow(machines[shard].cuts, 0)
             for page in run:
                 history.add(list(_kept(machines[shard], page.records)))
                 if history.pending_bytes > FLUSH_BYTES:
@@ -142,7 +163,7 @@ def _copy_synced(source: str, target: str) -> None:
     DiskFolder(copy.parent).truncate(copy.name, copy.stat().st_size)
 
 
-def _catalog(contents: Contents) -> bytes:
+def _with_jobs(catalog: Stored, contents: Contents) -> bytes:
     listings = [
         commands.Listing(
             name=listed_name(job.spec.team, job.name),
@@ -154,13 +175,14 @@ def _catalog(contents: Contents) -> bytes:
         )
         for shard, job in contents.jobs
     ]
-    last_job = max((job.id for job in listings), default=0)
-    return encode((commands.FORMAT, Stored(last_job=last_job, jobs={job.name: job for job in listings})))
+    catalog.last_job = max((job.id for job in listings), default=0)
+    catalog.jobs = {job.name: job for job in listings}
+    return encode((commands.FORMAT, catalog))
 
 
-def _seed(group: int, nodes: list[NodeConfig], state: bytes) -> None:
+def _seed(group: int, nodes: list[NodeConfig], state: bytes, term: int) -> None:
     """A founder's first entry, of vacant seats, as a snapshot. The first election then takes every node."""
-    position = Position(1, 0, Membership(dict.fromkeys(sorted(node.name for node in nodes), VACANT)))
+    position = Position(1, term, Membership(dict.fromkeys(sorted(node.name for node in nodes), VACANT)))
     for node in nodes:
         node.founding(group).unlink()
         node.log(group).mkdir()
@@ -168,7 +190,10 @@ def _seed(group: int, nodes: list[NodeConfig], state: bytes) -> None:
             store = Store(
                 DiskFolder(node.log(group)), DiskFolder(Path(marks)), node.cluster, group, node.name
             )
-            for job in Save(position, lambda: state), Write(HardState(lost=False), 1, 0, [], 1, 0):
+            for job in (
+                Save(position, lambda: state),
+                Write(HardState(term=term, lost=False), 1, term, [], 1, 0),
+            ):
                 if isinstance(error := store.perform(job), OSError):
                     raise error
         DiskFolder(node.data).sync()

@@ -10,15 +10,19 @@ from msgspec import Raw
 from msgspec.msgpack import decode
 from msgspec.structs import replace
 
-from tallyhouse.backup.file import Head, Part
+from tallyhouse.backup.file import Head, Part, Tokens
 from tallyhouse.errors import NotFound, Overloaded
 from tallyhouse.model.view import View
-from tallyhouse.wire.api import ClusterInfo, DescribeCluster, ReadView
+from tallyhouse.wire.api import ClusterInfo, DescribeCluster, ListTokens, ReadView, TokenInfo
 from tallyhouse.wire.backup import (
+    Capture,
+    ChangePage,
+    ExportChanges,
     ExportHistory,
     ExportIds,
     ExportInputs,
     ExportJobs,
+    ExportMoreChanges,
     ExportPiece,
     HistoryPage,
     InputPage,
@@ -46,23 +50,51 @@ def parts(ask: Ask) -> Iterator[Part]:
     """
     info: ClusterInfo = ask(DescribeCluster(), ClusterInfo)
     view: View = ask(ReadView(), View)
-    shards = [shard for shard in range(1, len(view.groups)) if shard not in view.founding]  # they are empty
-    taken = datetime.now(UTC).isoformat(timespec="seconds")
-    yield Head(info.id, len(view.groups) - 1, taken, fixed_shards=view.shards is not None, ends_with_ids=True)
-    ask = _in_one_epoch(ask)
+    shards = shards_of(view)
+    yield replace(head_of(info.id, view, time.time()), ends_with_ids=True)
+    ask = in_one_epoch(ask, {})
     copied, read = {}, {}
     for shard in shards:
-        copied[shard] = yield from _history(ask, shard, 0, ask(ReadIndex(shard=shard), int))
+        copied[shard] = yield from history(ask, shard, 0, ask(ReadIndex(shard=shard), int))
     for shard in shards:
         yield from _inputs(ask, shard)
     for shard in shards:
-        copied[shard] = yield from _history(ask, shard, copied[shard], 0)
+        copied[shard] = yield from history(ask, shard, copied[shard], 0)
     for shard in shards:
         read[shard] = yield from _jobs(ask, shard)
     for shard, page in read.items():
-        last = yield from _history(ask, shard, copied[shard], page.index, page.seq)
-        yield from _replacements(ask, shard, last, page.index)
-        yield ask(ExportIds(shard=shard, index=ask(ReadIndex(shard=shard), int)), JobIds)
+        yield from ending(ask, page, copied[shard])
+
+
+def shards_of(view: View) -> list[int]:
+    """Those that may have jobs."""
+    return [shard for shard in range(1, len(view.groups)) if shard not in view.founding]
+
+
+def head_of(cluster: str, view: View, began: float) -> Head:
+    taken = datetime.fromtimestamp(began, UTC).isoformat(timespec="seconds")
+    return Head(cluster, len(view.groups) - 1, taken, fixed_shards=view.shards is not None)
+
+
+def with_tokens(parts: Iterator[Part], ask: Ask) -> Iterator[Part]:
+    """They come last, so that the revocations are as recent as can be."""
+    yield from parts
+    yield tokens(ask, ask(ReadView(), View))
+
+
+def tokens(ask: Ask, view: View) -> Tokens:
+    """The view has the revocations in order, and the list any that have come since."""
+    began = time.time()
+    listed: list[TokenInfo] = ask(ListTokens(), list[TokenInfo])
+    revoked = dict.fromkeys([*view.revoked, *(each.id for each in listed if each.revoked)])
+    return Tokens(listed, list(revoked), began, time.time())
+
+
+def ending(ask: Ask, jobs: JobPage, after: int) -> Iterator[HistoryPage | JobIds]:
+    """The rest of the history that a shard's jobs need, as of that page, and which of them it still has."""
+    last = yield from history(ask, jobs.shard, after, jobs.index, jobs.seq)
+    yield from _replacements(ask, jobs.shard, last, jobs.index)
+    yield ask(ExportIds(shard=jobs.shard, index=ask(ReadIndex(shard=jobs.shard), int)), JobIds)
 
 
 def paced(ask: Ask, bytes_per_s: float) -> Ask:
@@ -78,9 +110,8 @@ def paced(ask: Ask, bytes_per_s: float) -> Ask:
     return slowly
 
 
-def _in_one_epoch(ask: Ask) -> Ask:
+def in_one_epoch(ask: Ask, epochs: dict[int, int]) -> Ask:
     """Holds each shard's reads to the epoch of its first ReadIndex, and gives only the index of those."""
-    epochs: dict[int, int] = {}
 
     def held(call: Call, reply: Any) -> Any:
         if isinstance(call, ReadIndex):
@@ -92,7 +123,9 @@ def _in_one_epoch(ask: Ask) -> Ask:
     return held
 
 
-def _history(ask: Ask, shard: int, after: int, index: int, until: int = 0) -> Generator[Part, None, int]:
+def history(
+    ask: Ask, shard: int, after: int, index: int, until: int = 0
+) -> Generator[HistoryPage, None, int]:
     """By default, as far as the shard has come by now. It may write faster than the backup reads."""
     while True:
         page: HistoryPage = ask(ExportHistory(shard=shard, after=after, index=index), HistoryPage)
@@ -102,7 +135,7 @@ def _history(ask: Ask, shard: int, after: int, index: int, until: int = 0) -> Ge
             return after
 
 
-def _replacements(ask: Ask, shard: int, after: int, index: int) -> Iterator[Part]:
+def _replacements(ask: Ask, shard: int, after: int, index: int) -> Iterator[HistoryPage]:
     """Goes on to the very end, since a record that was replaced before it was read has moved there."""
     least_behind, gained_at = math.inf, time.monotonic()
     while True:
@@ -154,3 +187,16 @@ def _job_page(ask: Ask, call: ExportJobs, tries: int = PAGE_TRIES) -> JobPage:
             raise
         return _job_page(ask, call, tries - 1)
     return decode(data, type=JobPage)
+
+
+def changes(ask: Ask, shard: int, since: Capture | None, index: int) -> list[ChangePage]:
+    """What has changed in the jobs since that capture. If that is lost, that is everything."""
+    try:
+        pages: list[ChangePage] = [ask(ExportChanges(shard=shard, since=since, index=index), ChangePage)]
+    except NotFound:
+        pages = [ask(ExportChanges(shard=shard, index=index), ChangePage)]
+    while not pages[-1].done:
+        pages.append(
+            ask(ExportMoreChanges(shard=shard, capture=pages[0].capture, page=len(pages)), ChangePage)
+        )
+    return pages

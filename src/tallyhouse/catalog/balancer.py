@@ -21,6 +21,9 @@ MISSED_S = 1.5  # without a report, for which a replica is still taken to be wel
 STEADY_S = 5.0  # for which a replica must have been well before it is given the lead,
 LONGEST_STEADY_S = 320.0  # doubling up to this while it keeps failing to hold it
 TENURE_S = 60.0  # for this long
+SLOW_DISK_TIMES = 3  # a disk is slow if its syncs take so many times the leader's,
+SLOW_DISK_S = 0.02  # plus this
+IDLE = 1.0  # seats a second. A shard with fewer writes nothing, so its replicas' sync times are stale.
 
 
 @dataclass
@@ -39,6 +42,7 @@ class _Replica:
     heard_at: float = -math.inf
     well_since: float = math.inf
     steady_s: float = STEADY_S
+    sync_s: float = 0.0
 
 
 class Balancer:
@@ -46,6 +50,7 @@ class Balancer:
         self._shards: dict[int, _Shard] = {}
         self._replicas: dict[tuple[int, str], _Replica] = {}
         self._slowness = Slowness()
+        self._starved: set[str] = set()  # nodes. What starved one shard's leader would starve another's.
         self._wanted_since = math.inf
 
     @property
@@ -58,10 +63,12 @@ class Balancer:
             for group, nodes in enumerate(view.groups)
             for node in nodes
         }
+        self._starved = {node for (_, node), status in replicas.items() if status.led_badly}
         for key, replica in self._replicas.items():
             if status := replicas.get(key):
                 is_well, replica.heard_at = is_ready(status) and not status.alarm, now
                 replica.well_since = min(replica.well_since, now) if is_well else math.inf
+                replica.sync_s = status.member.sync_s
             elif now - replica.heard_at > MISSED_S:
                 replica.well_since = math.inf
         for group, leader in enumerate(leaders_of(view, replicas)):
@@ -96,11 +103,16 @@ class Balancer:
         return moves
 
     def _heirs(self, view: View, group: int, now: float) -> list[str]:
-        if now - self._shards[group].passed_at < STAY_S:
+        shard = self._shards[group]
+        if now - shard.passed_at < STAY_S:
             return []
         replicas = {node: self._replicas[group, node] for node in view.groups[group]}
         steady = (node for node, each in replicas.items() if now - each.well_since >= each.steady_s)
-        return [node for node in steady if not view.nodes[node].leaving]
+        steady = (node for node in steady if node not in self._starved)
+        most_s = math.inf
+        if shard.load >= IDLE and (leader := replicas.get(shard.leader or "")):
+            most_s = SLOW_DISK_TIMES * leader.sync_s + SLOW_DISK_S
+        return [node for node in steady if not view.nodes[node].leaving and replicas[node].sync_s <= most_s]
 
     def _mind_heir(self, group: int, shard: _Shard, now: float) -> None:
         """An overloaded node follows well and leads badly, so only its record as a leader can tell."""

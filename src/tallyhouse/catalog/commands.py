@@ -1,27 +1,32 @@
 """What a front asks of the catalog's leader. Each goes through the log, so that no answer is stale.
 
-These are also the stored entries: a change to one needs a new FORMAT. Each docstring names the reply.
+These are also the stored entries: see docs/contributing/changing-formats.md. Each docstring names the reply.
 """
 
 from typing import Literal
 
 from msgspec import Struct
 
+from tallyhouse.formats.numbers import CATALOG_FORMAT
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import View
 from tallyhouse.wire.api import (
     AddNode,
+    FinalizeUpgrade,
     IssueToken,
     ListTokens,
     OpenJob,
     ReadView,
     RemoveNode,
     RevokeToken,
+    SetCluster,
+    SetStore,
+    SetZones,
     TokenInfo,
 )
 from tallyhouse.wire.calls import Call
 
-FORMAT = 8  # earlier, a job's definition lacks some fields, which have defaults, and some values
+FORMAT = CATALOG_FORMAT  # earlier, a job's definition lacks some fields, which have defaults, and some values
 
 
 class Listing(Struct, frozen=True, kw_only=True):
@@ -94,6 +99,19 @@ class NoteTokens(Call, kw_only=True):
     tokens: list[TokenInfo]
 
 
+class NoteUse(Call, kw_only=True):
+    """None. These tokens were in use at this Unix time."""
+
+    ids: list[str]
+    time: float
+
+
+class CountDown(Call, kw_only=True):
+    """None. These tokens have at most so many seconds left. One with none is revoked."""
+
+    left: dict[str, float]
+
+
 class Adopt(Call, kw_only=True):
     """None. Takes the view if there is none yet, or if a forced recovery has left an older one."""
 
@@ -137,7 +155,13 @@ Command = (
     | ClaimFounding
     | AddNode
     | RemoveNode
+    | SetZones
+    | SetCluster
+    | FinalizeUpgrade
     | IssueToken
     | ListTokens
     | RevokeToken
+    | SetStore
+    | NoteUse
+    | CountDown
 )

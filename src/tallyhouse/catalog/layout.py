@@ -2,6 +2,8 @@
 
 One shard, the **companion**, is kept on the catalog's nodes. So in any split, the side that can give a new
 job its name also has a shard for it.
+
+Zones come first. Replicas move until no zone has a majority of a group, and no move for balance undoes that.
 """
 
 from collections import Counter
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 
 from tallyhouse.errors import Conflict, NotFound
 from tallyhouse.model.view import CATALOG, GROUPS, NodeInfo, View
+from tallyhouse.model.zones import Zones, choose, surplus
 
 
 def add(view: View, name: str, info: NodeInfo) -> View:
@@ -23,8 +26,7 @@ def add(view: View, name: str, info: NodeInfo) -> View:
 
 
 def remove(view: View, name: str) -> View:
-    if name not in view.nodes:
-        raise NotFound(f"there is no node {name!r}; the nodes are {', '.join(view.nodes)}")
+    _check_listed(view, name)
     nodes = view.nodes | {name: replace(view.nodes[name], leaving=True)}
     left, needed = len(_staying(nodes)), len(view.groups[CATALOG])
     if left < needed:
@@ -32,6 +34,19 @@ def remove(view: View, name: str) -> View:
             f"removing {name} would leave {left} nodes for groups of {needed} replicas; add a node first"
         )
     return replace(view, version=view.version + 1, nodes=nodes)
+
+
+def set_zones(view: View, zones: Zones) -> View:
+    """An empty zone takes a node's away."""
+    for name in zones:
+        _check_listed(view, name)
+    nodes = {name: replace(info, zone=zones.get(name, info.zone)) for name, info in view.nodes.items()}
+    return replace(view, version=view.version + 1, nodes=nodes)
+
+
+def _check_listed(view: View, name: str) -> None:
+    if name not in view.nodes:
+        raise NotFound(f"there is no node {name!r}; the nodes are {', '.join(view.nodes)}")
 
 
 def resting(view: View) -> bool:
@@ -50,19 +65,22 @@ def step(
     stalled: Set[int] = frozenset(),
     absent: Set[str] = frozenset(),
     unfit: Set[str] = frozenset(),
+    dead: Set[str] = frozenset(),
 ) -> View:
     """The next view, or the same one. A group changes one replica at a time.
 
     `up` nodes run and can write. `crowded` ones still have workers. `absent` ones have long failed to join.
     `unfit` ones get only the replicas of a leaving node that no other can take.
+    `dead` ones have been silent for `replace_after`. They lose their replicas, and stay listed.
     A `sound` group has exactly its listed nodes as members, all voting and with whole history.
     A `steady` one lacks only a minority, which are not up or are leaving, and were not joining it.
     A `stalled` shard is new, and has not got started. `loads` are the shards', as measured.
     """
     plan = _Plan(view, up, unfit, sound, steady, loads)
     shards = plan.wanted_shards() if view.shards is None else view.shards
-    plan.vacate(absent)
+    plan.vacate(absent, dead)
     plan.found_again(stalled)
+    plan.spread_over_zones()
     plan.accompany_catalog()
     plan.spread_replicas(shards)  # before new shards fill a new node, so that it relieves the jobs that exist
     plan.add_shards(shards)
@@ -108,6 +126,7 @@ class _Plan:
         self.born = dict(view.born)
         self._nodes, self._up, self._loads, self._version = view.nodes, up, loads, view.version + 1
         self._sound, self._movable = sound, settled
+        self._zones = view.zones
         self._running = [node for node in _staying(view.nodes) if node in up]
         self._takers = [node for node in self._running if node not in unfit]
         self._held = Counter(node for nodes in self.groups[1:] for node in nodes)
@@ -136,35 +155,79 @@ class _Plan:
                 self.joining.pop(group, None)
 
     def _founders(self, group: int) -> list[str]:
-        nodes = sorted(self._takers, key=self._held.__getitem__)[: len(self.groups[CATALOG])]
         theirs = set(self.groups[CATALOG])
-        if theirs <= set(self._takers) and theirs not in map(set, self.groups[1:]):
+        nodes = choose(sorted(self._takers, key=self._held.__getitem__), len(theirs), self._zones)
+        is_as_safe = self._surplus(CATALOG) <= surplus(nodes, self._zones)
+        if is_as_safe and theirs <= set(self._takers) and theirs not in map(set, self.groups[1:]):
             nodes = list(self.groups[CATALOG])
         self._held.update(nodes)
         self.born[group] = self._version
         return nodes
 
-    def vacate(self, absent: Set[str]) -> None:
-        """A group is never sound with a node that is dead or cannot join, so those do not wait for that."""
+    def vacate(self, absent: Set[str], dead: Set[str]) -> None:
+        """A group is never sound with a leaver that is down or a node that cannot join, so those do not wait.
+
+        Nobody has given up a `dead` node. It may be across a split, in a majority of its own.
+        """
         companion = self._nearest_catalog()[0]
         for group, nodes in enumerate(self.groups):
-            given_up = absent & set(self.joining.get(group, ()))
-            for node in [node for node in nodes if self._nodes[node].leaving or node in given_up]:
-                spare = [other for other in self._takers if other not in nodes]
+            given_up = {node for node in self.joining.get(group, ()) if node in absent}
+            given_up |= {node for node in nodes if self._nodes[node].leaving}
+            for node in [node for node in nodes if node in given_up or node in dead]:
+                most = self._bearable_surplus(group, node)
+                spare = self._safest(group, node, self._takers, most)
                 if self._nodes[node].leaving:
-                    spare = spare or [other for other in self._running if other not in nodes]
+                    spare = spare or self._safest(group, node, self._running, most)
                 may_be_stuck = node not in self._up or node in self.joining.get(group, ())
                 if group == companion:
                     spare = [other for other in spare if other in self.groups[CATALOG]] or spare
-                if spare and (group in self._movable or may_be_stuck):
+                if spare and (group in self._movable or (node in given_up and may_be_stuck)):
                     self._move(group, node, min(spare, key=self._burden))
+
+    def _bearable_surplus(self, group: int, source: str) -> int:
+        """A move waits for a safe node that is down, unless it makes good a replica that is gone for ever."""
+        retiring = self.retiring.get(group, [])
+        leaving = [node for node in (source, *retiring) if self._nodes[node].leaving]
+        if any(node not in self._up for node in leaving):
+            return len(self.groups[group])
+        heirs = _staying(self._nodes) if source in leaving else retiring  # a failed move may be undone
+        after = (self._surplus_after(group, source, node) for node in heirs if node not in self.groups[group])
+        return max(self._surplus(group), min(after, default=0))
+
+    def _safest(self, group: int, source: str, nodes: list[str], most: int) -> list[str]:
+        """Those that leave the least surplus in the source's place, if that is not over `most`."""
+        spare = [node for node in nodes if node not in self.groups[group]]
+        after = {node: self._surplus_after(group, source, node) for node in spare}
+        least = min([most, *after.values()])
+        return [node for node in spare if after[node] == least]
+
+    def spread_over_zones(self) -> None:
+        for group in sorted(self._movable & self._sound):
+            if now := self._surplus(group):
+                self._lessen_surplus(group, now - 1)
+
+    def _lessen_surplus(self, group: int, most: int) -> None:
+        moves = [
+            (source, target)
+            for source in sorted(self.groups[group], key=self._burden, reverse=True)
+            for target in self._safest(group, source, self._takers, most)
+        ]
+        if group == self._nearest_catalog()[0]:
+            theirs = self.groups[CATALOG]
+            moves = [move for move in moves if move[0] not in theirs and move[1] in theirs] or moves
+        if moves:
+            self._move(group, *min(moves, key=lambda move: self._burden(move[1])))
 
     def accompany_catalog(self) -> None:
         group, theirs = self._nearest_catalog()[0], self.groups[CATALOG]
-        targets = [node for node in theirs if node in self._takers and node not in self.groups[group]]
+        if not {CATALOG, group} <= self._movable & self._sound:
+            return
+        targets = [node for node in theirs if node in self._takers]
         sources = [node for node in self.groups[group] if node not in theirs]
-        if targets and sources and {CATALOG, group} <= self._movable & self._sound:
-            self._move(group, max(sources, key=self._burden), targets[0])
+        for source in sorted(sources, key=self._burden, reverse=True):
+            if safe := self._safest(group, source, targets, self._surplus(group)):
+                self._move(group, source, safe[0])
+                return
 
     def _nearest_catalog(self) -> list[int]:
         """The shards that have most of its nodes."""
@@ -178,15 +241,25 @@ class _Plan:
 
         The companion stays, unless a new shard is about to take its place.
         """
-        held, has_heir = self._held, self._may_add(wanted)
+        has_heir = self._may_add(wanted)
         shards = (self._movable & self._sound) - {CATALOG}
         for group in sorted(shards, key=lambda group: (-self._loads.get(group, 0), group)):
-            nodes = self.groups[group]
-            source = max(nodes, key=self._burden)
-            spare = [node for node in self._takers if node not in nodes]
-            target = min(spare, key=self._burden, default=source)
-            if held[source] - held[target] > 1 and (has_heir or self._nearest_catalog() != [group]):
-                self._move(group, source, target)
+            move = self._evening_move(group)
+            if move and (has_heir or self._nearest_catalog() != [group]):
+                self._move(group, *move)
+
+    def _evening_move(self, group: int) -> tuple[str, str] | None:
+        for source in sorted(self.groups[group], key=self._burden, reverse=True):
+            emptier = [node for node in self._takers if self._held[source] - self._held[node] > 1]
+            if safe := self._safest(group, source, emptier, self._surplus(group)):
+                return source, min(safe, key=self._burden)
+        return None
+
+    def _surplus(self, group: int) -> int:
+        return surplus(self.groups[group], self._zones)
+
+    def _surplus_after(self, group: int, source: str, target: str) -> int:
+        return surplus([target if node == source else node for node in self.groups[group]], self._zones)
 
     def _burden(self, node: str) -> tuple[int, float]:
         return self._held[node], sum(

@@ -12,7 +12,10 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.catalog.commands import FORMAT, Command, Mark, Reconcile
 from tallyhouse.catalog.state import Catalog, Stored
-from tallyhouse.errors import Invalid, NotLeader, TallyhouseError, Unavailable
+from tallyhouse.errors import NotLeader, TallyhouseError, Unavailable
+from tallyhouse.formats.numbers import UNKNOWN_FORMATS, check_format
+from tallyhouse.formats.older import as_of
+from tallyhouse.formats.strict import decode_stored
 
 ENTRY_BYTES = limits.MIB  # an entry stops growing here
 QUEUED_BYTES = 32 * limits.MIB
@@ -26,17 +29,22 @@ class CatalogService:
     def __init__(self) -> None:
         self.catalog = Catalog(Stored())
         self.term: int | None = None  # while it leads
-        self.needs_purge = False  # the log may hold a deleted job's definition and first standing input
+        self.needs_purge = False  # the log may hold a deleted job's definition, or an earlier format
         self._queue: deque[tuple[bytes, Done]] = deque()
         self._queued_bytes = 0
         self._proposed: list[Done] = []
+
+    @property
+    def format(self) -> int:
+        """That it writes."""
+        return self.catalog.stored.formats.catalog or FORMAT
 
     def submit(self, command: Command, done: Done) -> None:
         if self.term is None:
             raise NotLeader("this replica does not lead the catalog")
         if self._queued_bytes > QUEUED_BYTES:
             raise Unavailable("the catalog has too many changes waiting")
-        data = encode(command)
+        data = encode(as_of(command, self.format))
         self._queue.append((data, done))
         self._queued_bytes += len(data)
 
@@ -48,12 +56,15 @@ class CatalogService:
             self._proposed.append(done)
             size += len(data)
         self._queued_bytes -= size
-        return encode((FORMAT, batch)) if batch else None
+        return encode((self.format, batch)) if batch else None
 
     def apply(self, entry: bytes, now: float) -> None:
         version, commands = _unpack(entry, list[Command])
         self.catalog.follow_format(version)
+        before = self.catalog.stored.formats
         replies = [self._reply(command) for command in commands]
+        check_format("the catalog's", self.format, FORMAT)
+        self.needs_purge |= before not in (UNKNOWN_FORMATS, self.catalog.stored.formats)
         proposed, self._proposed = self._proposed, []
         for done, reply in zip(proposed, replies, strict=bool(proposed)):
             done(reply)
@@ -63,7 +74,8 @@ class CatalogService:
         copy = replace(
             stored, jobs=dict(stored.jobs), tokens=dict(stored.tokens), audit=self.catalog.audit.events
         )
-        return lambda: encode((FORMAT, copy))
+        version = self.format
+        return lambda: encode((version, as_of(copy, version)))
 
     def restore(self, data: bytes, now: float) -> None:
         self.catalog = Catalog(_unpack(data, Stored)[1])
@@ -116,6 +128,5 @@ class CatalogService:
 
 def _unpack(data: bytes, kind: type[T]) -> tuple[int, T]:
     version, body = decode(data, type=tuple[int, Raw])
-    if version not in (1, 2, 3, 4, 5, 6, 7, FORMAT):
-        raise Invalid(f"the catalog is stored in format {version}, and this release reads {FORMAT}")
-    return version, decode(body, type=kind)
+    check_format("the catalog's", version, FORMAT)
+    return version, decode_stored(body, kind)

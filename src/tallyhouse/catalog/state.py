@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
@@ -14,34 +15,42 @@ from tallyhouse.catalog.commands import (
     Adopt,
     ClaimFounding,
     Command,
+    CountDown,
     Listing,
     Mark,
     Measured,
     NoteTokens,
+    NoteUse,
     Reconcile,
     Relist,
     Reshape,
     Weigh,
 )
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.errors import Conflict, NotFound, Overloaded, Unavailable
+from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Stale, Unavailable
+from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats, newest_of
 from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
-from tallyhouse.model.teams import fits, own_name
+from tallyhouse.model.teams import fits, listed_name, own_name
 from tallyhouse.model.view import NodeInfo, View
 from tallyhouse.wire.api import (
     UNKNOWN_ROLE,
     AddNode,
+    FinalizeUpgrade,
     IssueToken,
     ListTokens,
     OpenJob,
     ReadView,
     RemoveNode,
     RevokeToken,
+    SetCluster,
+    SetStore,
+    SetZones,
     TokenInfo,
 )
 
 TOKENS = 10_000
+GONE_NAMES = 10_000
 TRIAL_JOBS = 5  # new jobs that are taken to weigh as much, together, as the largest excess
 LAST_JOB = 0xFEFFFFFF  # a higher id would start its records' keys as a drop order does
 
@@ -64,6 +73,8 @@ class Stored(Struct):
     unlisted: list[int] = []  # shards that may have jobs whose names a forced recovery lost
     audit: list[AuditEvent] = []  # as of the snapshot; `Catalog.audit` is current
     issues: dict[str, bytes] = {}  # by token id: the request that issued it
+    formats: Formats = UNKNOWN_FORMATS  # in force, once the first leader has logged its own
+    gone: dict[str, int] = {}  # by name: its last job, if that is deleted; the oldest first
 
 
 class Catalog:
@@ -111,20 +122,37 @@ class Catalog:
                 self._take(command.view)
             case ClaimFounding():
                 return self._claim(command)
-            case AddNode() | RemoveNode() if command.seen not in (None, view.version):
+            case AddNode() | RemoveNode() | SetZones() | SetCluster() if _is_late(command.seen, view):
                 return view.version
             case AddNode():
-                info = NodeInfo(command.address, command.replicas, joined=command.joined)
-                stored.view = layout.add(view, command.name, info)
+                info = NodeInfo(command.address, command.replicas, joined=command.joined, zone=command.zone)
+                self._set_view(layout.add(view, command.name, info))
                 self.audit.record(command.author, "added node", command.name)
             case RemoveNode():
-                stored.view = layout.remove(view, command.name)
+                self._set_view(layout.remove(view, command.name))
                 self.audit.record(command.author, "removed node", command.name)
+            case SetZones():
+                self._set_view(layout.set_zones(view, command.zones))
+                for name in command.zones:
+                    self.audit.record(command.author, "set the zone of node", name)
+            case SetCluster():
+                self._set_view(replace(view, version=view.version + 1, **command.settings))
+                for name in command.settings:
+                    self.audit.record(command.author, "set the cluster's", name.replace("_", "-"))
+            case FinalizeUpgrade() if not stored.formats.covers(command.formats):
+                self._finalize(command)
+            case SetStore() if command.store != view.store:
+                self._set_store(command)
             case IssueToken():
                 self._issue(command)
             case NoteTokens():
                 for token in command.tokens:
                     stored.tokens.setdefault(token.id, token)
+            case NoteUse():
+                for id in stored.tokens.keys() & command.ids:
+                    stored.tokens[id] = replace(stored.tokens[id], last_used=command.time)
+            case CountDown():
+                self._count_down(command.left)
             case ListTokens():
                 revoked = set(view.revoked)
                 return [replace(token, revoked=token.id in revoked) for token in stored.tokens.values()]
@@ -149,7 +177,32 @@ class Catalog:
         stored.founders = {
             g: nodes for g, nodes in stored.founders.items() if view.born.get(g) == born.get(g)
         }
-        stored.view = view
+        self._set_view(view)
+
+    def _set_view(self, view: View) -> None:
+        """No view takes the formats back, not even one that a forced recovery has found."""
+        stored = self.stored
+        stored.formats = newest_of(stored.formats, view.formats)
+        stored.view = replace(view, formats=stored.formats)
+
+    def _finalize(self, call: FinalizeUpgrade) -> None:
+        """The new view has each shard switch. The first formats need none, as the shards begin on them."""
+        stored = self.stored
+        is_switch = stored.formats != UNKNOWN_FORMATS
+        stored.formats = newest_of(stored.formats, call.formats)
+        if is_switch:
+            self._set_view(replace(stored.view, version=stored.view.version + 1))
+            self.audit.record(call.author, "finalized the upgrade to", str(stored.formats))
+
+    def _set_store(self, call: SetStore) -> None:
+        view = self.stored.view
+        if view.store != call.instead_of or not call.store:
+            raise Conflict(
+                f"the cluster's store is {view.store or 'not set'}; to move it, stop its jobs, copy its "
+                "objects, and add --store-moved"
+            )
+        self._set_view(replace(view, version=view.version + 1, store=call.store))
+        self.audit.record(call.author, "set the store to", call.store)
 
     def _reconcile(self, found: Reconcile) -> list[Listing]:
         stored, superseded = self.stored, []
@@ -173,6 +226,8 @@ class Catalog:
             raise Unavailable(f"a forced recovery has yet to list the jobs of shard {stored.unlisted[0]}")
         if call.spec is None:
             raise NotFound(f"there is no job {own_name(call.name)!r}; give its definition to create it")
+        if call.follows not in (None, stored.gone.get(call.name, 0)):
+            raise Stale(f"the last job named {own_name(call.name)!r} is not the one that the call names")
         if call.seen is not None:
             if stored.last_deleted is None:
                 stored.last_deleted = stored.last_job
@@ -180,13 +235,14 @@ class Catalog:
                 return stored.last_job
         shards = [
             shard
-            for shard in range(1, len(stored.view.groups))
+            for shard in self._shards_for(call.name, call.spec)
             if shard not in stored.view.founding and self._has_room(shard, call.spec.team)
         ]
         if not shards or stored.last_job == LAST_JOB:
             if call.seen is not None:  # or a late copy could make the job that was refused
                 stored.last_job = stored.last_deleted = min(stored.last_job + 1, LAST_JOB)
-            raise Overloaded(f"every shard has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
+            which = "every shard" if call.spec.source is None else "its source's shard"
+            raise Overloaded(f"{which} has its limit of {limits.JOBS:,} jobs; delete some, or add nodes")
         shard = min(shards, key=lambda shard: (shard in call.unreached, self._burden(shard)))
         self._expect_excess(shard)
         stored.last_job += 1
@@ -200,6 +256,16 @@ class Catalog:
         )
         self._tally(job, 1)
         return job
+
+    def _shards_for(self, name: str, spec: JobSpec) -> Sequence[int]:
+        """A follower lives with its source, which is looked for only in its own team."""
+        if spec.source is None:
+            return range(1, len(self.stored.view.groups))
+        if spec.source == own_name(name):
+            raise Invalid(f"job {spec.source!r} cannot follow itself")
+        if (source := self.stored.jobs.get(listed_name(spec.team, spec.source))) is None:
+            raise NotFound(f"there is no job {spec.source!r} of this token's team to follow; create it first")
+        return [source.shard]
 
     def _has_room(self, shard: int, team: str) -> bool:
         """Before format 7 there is no reserve."""
@@ -224,6 +290,8 @@ class Catalog:
             case ("refused", "creating") | ("gone", _):
                 del self.stored.jobs[job.name]
                 self._tally(job, -1)
+                if mark.event == "gone" and self.format > 8:
+                    self._note_gone(job)
                 if self.stored.last_deleted is not None:
                     self.stored.last_deleted = max(self.stored.last_deleted, job.id)
                 return None
@@ -232,6 +300,13 @@ class Catalog:
             case ("kept", "deleting"):
                 job = self.stored.jobs[job.name] = replace(job, state="made")
         return job
+
+    def _note_gone(self, job: Listing) -> None:
+        gone = self.stored.gone = self.stored.gone.copy()
+        gone.pop(job.name, None)
+        gone[job.name] = job.id
+        if len(gone) > GONE_NAMES:
+            del gone[next(iter(gone))]
 
     def _claim(self, claim: ClaimFounding) -> list[str]:
         view = self.stored.view
@@ -252,12 +327,23 @@ class Catalog:
         if is_new and len(tokens) >= TOKENS:
             raise Overloaded(f"the limit of {TOKENS:,} tokens has been reached; a fleet can share one")
         is_anothers = not is_new and stored.issues.get(token.id, b"") != call.request
-        if is_anothers or tokens.setdefault(token.id, token) != token or token.id in stored.view.revoked:
+        differs = replace(tokens.get(token.id, token), expires_in=None, last_used=None) != token
+        if is_anothers or differs or token.id in stored.view.revoked:
             raise Conflict(f"the token id {token.id!r} has been used; choose another")
         if is_new:
+            tokens[token.id] = replace(token, expires_in=call.ttl)
             if call.request:  # which entries before format 6 lack
                 stored.issues = stored.issues | {token.id: call.request}
             self.audit.record(call.author, f"issued {token.role} token", token.id, token.team)
+
+    def _count_down(self, left: dict[str, float]) -> None:
+        tokens, revoked = self.stored.tokens, set(self.stored.view.revoked)
+        for id, seconds in left.items():
+            token = tokens.get(id)
+            if token and token.expires_in is not None and id not in revoked:
+                tokens[id] = replace(token, expires_in=min(token.expires_in, seconds))
+                if not seconds:
+                    self._revoke(id)
 
     def _revoke(self, id: str) -> None:
         """A token is good by its signature, so one whose issue a forced recovery lost still works."""
@@ -266,7 +352,7 @@ class Catalog:
             if not epoch(view.version) or id.startswith("node-"):
                 raise NotFound(f"there is no token {id!r}; `tallyhouse token list` shows them")
             stored.tokens[id] = TokenInfo(id=id, role=UNKNOWN_ROLE)
-        stored.view = replace(view, version=view.version + 1, revoked=[*view.revoked, id])
+        self._set_view(replace(view, version=view.version + 1, revoked=[*view.revoked, id]))
 
     def _find(self, name: str, id: int) -> Listing | None:
         job = self.stored.jobs.get(name)
@@ -276,3 +362,7 @@ class Catalog:
         self._loads[job.shard] += sign * job.load
         self._counts[job.shard] += sign
         self._team_counts[job.shard, job.spec.team] += sign
+
+
+def _is_late(seen: int | None, view: View) -> bool:
+    return seen not in (None, view.version)

@@ -14,15 +14,17 @@ from tallyhouse.streams import write_output_whole
 # Each command, as MODULE:NAME in this package, and its summary. Only the one that runs is imported.
 COMMANDS = {
     "audit": ("audit:audit", "Show which token changed what, and when."),
-    "backup": ("backup:backup", "Copy a running cluster's jobs and seals to a file."),
+    "backup": ("backup:backup", "Copy a running cluster's jobs and seals to a file, or a store."),
     "capacity": ("admin:capacity", "Show the workers, their free slots and the waiting seats."),
+    "cluster": ("admin:cluster", "Change a running cluster's settings."),
     "demo": ("drill:demo", "Watch a real cluster seal rounds through a death wave."),
     "drill": ("drill:drill", "Run a scenario against a real cluster, and audit it."),
     "drill-part": ("drill:drill_part", "What `drill --hosts` runs on each host."),
+    "du": ("disks:du", "Show what fills the disks, and how fast."),
     "explain": ("seals:explain", "Account for every seat of a round."),
     "init": ("nodes:init", "Write a new cluster's node folders and profiles."),
     "job": ("jobs:job", "Create, list, watch, export and change jobs."),
-    "node": ("admin:node", "Add a node to a running cluster, or remove one."),
+    "node": ("admin:node", "Add or remove a running cluster's nodes, or set their zones."),
     "recover": ("admin:recover", "Go on from the replicas that can be reached."),
     "relay": ("relay:relay", "Serve this machine's workers over one link."),
     "renew": ("nodes:renew", "Renew a cluster's certificates."),
@@ -32,6 +34,7 @@ COMMANDS = {
     "submit": ("submit:submit", "Run a round for each record of a file."),
     "token": ("admin:token", "Issue, list and revoke tokens."),
     "up": ("nodes:up", "Run a whole cluster on this machine."),
+    "upgrade": ("upgrade:upgrade", "Follow a rolling upgrade, and finish it."),
     "worker": ("worker:worker", "Run a program as a worker."),
     "verify": ("seals:verify", "Check exported rounds, with no cluster."),
 }

@@ -1,4 +1,4 @@
-"""An operator's commands: status, capacity, tokens, nodes and forced recovery."""
+"""An operator's commands: status, capacity, tokens, nodes, settings and forced recovery."""
 
 import asyncio
 import contextlib
@@ -20,7 +20,8 @@ from rich.text import Text
 from tallyhouse.cli import recovery
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import connected
-from tallyhouse.cli.nodes import gateways_option
+from tallyhouse.cli.nodes import gateways_option, parse_zones, store_option, warn_of_zones
+from tallyhouse.cli.units import parse_bytes, parse_seconds
 from tallyhouse.config.profile import (
     Profile,
     ProfileSource,
@@ -28,9 +29,10 @@ from tallyhouse.config.profile import (
     profiles_in,
     write_profile,
 )
+from tallyhouse.config.store import describe_store, make_folder
 from tallyhouse.errors import Conflict, Invalid, Unavailable
-from tallyhouse.model.view import View, balancer_of
-from tallyhouse.text import counted, printable
+from tallyhouse.model.view import NodeInfo, View, balancer_of
+from tallyhouse.text import columns, counted, printable, size, utc
 from tallyhouse.wire import api
 from tallyhouse.wire.calls import Call, new_request
 
@@ -47,11 +49,11 @@ def _call(profile: ProfileSource, call: Call, reply: Any = NoneType, through: st
         return client.call(call, reply)
 
 
-def _table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    table = Table(*heads, box=None, pad_edge=False)
+def table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    grid = Table(*heads, box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*(Text("-" if cell is None else printable(str(cell))) for cell in row))
-    Console().print(table)
+        grid.add_row(*(Text("-" if cell is None else printable(str(cell))) for cell in row))
+    Console().print(grid)
 
 
 @click.command()
@@ -64,13 +66,23 @@ def status(profile: str | None, through: str | None, as_json: bool) -> None:
     if as_json:
         return echo_json(seen)
     click.echo(f"Cluster {seen.cluster}, as node {seen.node} sees it")
-    _table(
-        ["node", "address", "state", "workers", "replicas", "leads", "jobs led"],
+    table(
+        ["node", "address", "state", "workers", "replicas", "leads", "jobs led", "release"],
         [_node_row(node, seen.leaders) for node in seen.nodes],
     )
+    _tell_zones(seen)
+    if seen.replace_after is not None:
+        click.echo(_replacing(seen.replace_after))
+    if seen.team_max_bytes:
+        full = ", ".join(team or "(none)" for team in seen.full_teams)
+        click.echo(_sharing(seen.team_max_bytes) + (f" These are full: {full}" if full else ""))
     live = seen.live
     count = "unknown" if live.count is None else f"{live.count:,}, as of {live.age:.1f} s ago"
     click.echo(f"Live workers: {count}")
+    if seen.store:
+        click.echo(describe_store(seen.store))
+    if seen.store_alarm:
+        click.echo(printable(f"{seen.node} ALARM: {seen.store_alarm}"))
     if live.relays:
         click.echo(f"Relayed workers: {live.relayed:,}, through {counted(live.relays, 'relay')}")
     if live.lagging_relays:
@@ -87,8 +99,20 @@ def status(profile: str | None, through: str | None, as_json: bool) -> None:
     if seen.pools:
         _pool_table(seen.pools)
     if live.benched:
-        _table(["benched worker", "cause"], live.benched)
+        table(["benched worker", "cause"], live.benched)
     return None
+
+
+def _tell_zones(seen: api.Status) -> None:
+    zones: dict[str, list[str]] = {}
+    for node in seen.nodes:
+        zones.setdefault(node.zone, []).append(node.name)
+    if any(zones):
+        listed = (f"{zone or 'none'} ({', '.join(names)})" for zone, names in sorted(zones.items()))
+        click.echo(f"Zones: {'; '.join(listed)}")
+    for zone, groups in seen.zone_majorities.items():
+        held = ", ".join(str(group or "catalog") for group in groups)
+        click.echo(f"Zone {zone} holds a majority of these groups, which its loss would stop: {held}")
 
 
 @click.command()
@@ -108,7 +132,7 @@ def capacity(handler: str | None, tags: tuple[str, ...], profile: str | None, as
 
 def _pool_table(pools: list[api.Capacity]) -> None:
     heads = ["handler", "tags", "workers", "slots", "free", "waiting seats", "longest wait"]
-    _table(heads, map(_pool_row, pools))
+    table(heads, map(_pool_row, pools))
 
 
 def _pool_row(pool: api.Capacity) -> list[object]:
@@ -124,7 +148,8 @@ def _pool_row(pool: api.Capacity) -> list[object]:
 def _node_row(node: api.NodeStatus, leaders: list[str | None]) -> list[object]:
     led = " ".join(str(group or "catalog") for group, leader in enumerate(leaders) if leader == node.name)
     state = f"{node.state}, leaving" if node.leaving else node.state
-    return [node.name, node.address, state, node.workers, len(node.replicas), led or None, node.jobs_led]
+    counts = node.workers, len(node.replicas), led or None, node.jobs_led
+    return [node.name, node.address, state, *counts, node.release and node.release.name]
 
 
 @click.command()
@@ -171,6 +196,7 @@ def token() -> None:
     "--team", default="", help="Confine it to this team's jobs and workers. '*' lets a worker serve all."
 )
 @click.option("--max-priority", type=int, help="The highest priority of a job that it may drive.")
+@click.option("--ttl", metavar="TIME", help="It expires after this long, such as 12h or 90d. Default: never.")
 @click.option("--note", default="", help="Who or what it is for.")
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write a whole profile here.")
 @profile_option
@@ -179,6 +205,7 @@ def issue(
     token_id: str | None,
     team: str,
     max_priority: int | None,
+    ttl: str | None,
     note: str,
     out: Path | None,
     profile: str | None,
@@ -188,7 +215,13 @@ def issue(
         raise Invalid(f"{out} must be a new file in a folder that exists")
     admin, token_id = load_profile(profile), token_id or secrets.token_hex(6)
     call = api.IssueToken(
-        id=token_id, role=role, note=note, team=team, max_priority=max_priority, request=new_request()
+        id=token_id,
+        role=role,
+        note=note,
+        team=team,
+        max_priority=max_priority,
+        request=new_request(),
+        ttl=None if ttl is None else _ttl_s(ttl),
     )
     text: str = _call(admin, call, str)
     if out:
@@ -196,21 +229,32 @@ def issue(
     click.echo(f"Wrote {out}, with the {role} token {token_id}." if out else text)
 
 
+def _ttl_s(text: str) -> float:
+    seconds = parse_seconds(text)
+    if seconds is None or not 1 <= seconds <= api.LONGEST_TTL_S:
+        raise Invalid(f"--ttl is {text!r}; give a time from 1s to 3650d, such as 12h or 90d")
+    return seconds
+
+
 @token.command("list")
 @profile_option
 @json_option
 def list_tokens(profile: str | None, as_json: bool) -> None:
-    """List the tokens' ids, roles and teams."""
+    """List the tokens' ids, roles and teams, when they expire, and when they were last used."""
     tokens: list[api.TokenInfo] = _call(profile, api.ListTokens(), list[api.TokenInfo])
     if as_json:
         echo_json(tokens)
     else:
-        _table(["id", "role", "state", "team", "max priority", "note"], map(_token_row, tokens))
+        heads = ["id", "role", "state", "team", "max priority", "expires", "last used", "note"]
+        click.echo(columns([heads, *map(_token_row, tokens)]))
 
 
-def _token_row(token: api.TokenInfo) -> list[object]:
-    state = "revoked" if token.revoked else "valid"
-    return [token.id, token.role, state, token.team or None, token.max_priority, token.note]
+def _token_row(token: api.TokenInfo) -> list[str]:
+    state = "valid" if not token.revoked else "expired" if token.expires_in == 0 else "revoked"
+    expires = None if token.revoked or token.expires_in is None else utc(time.time() + token.expires_in)
+    used = None if token.last_used is None else utc(token.last_used)
+    cells = token.id, token.role, state, token.team or None, token.max_priority, expires, used, token.note
+    return ["-" if cell is None else str(cell) for cell in cells]
 
 
 @token.command()
@@ -229,15 +273,16 @@ def revoke(id: str, profile: str | None) -> None:
 
 @click.group()
 def node() -> None:
-    """Add a node to a running cluster, or remove one."""
+    """Add or remove a running cluster's nodes, or set their zones."""
 
 
 @node.command()
 @click.argument("dir", type=dir_type)
 @click.argument("pair", metavar="NAME=HOST:PORT")
 @click.option("--gateway-only", is_flag=True, help="It takes workers and clients, and holds no replicas.")
+@click.option("--zone", default="", metavar="ZONE", help="The zone that it is in.")
 @gateways_option
-def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
+def add(dir: Path, pair: str, gateway_only: bool, zone: str, gateways: int | None) -> None:
     """Add a node to the cluster that `init` wrote into DIR, and write its folder there.
 
     Once the node runs, workers, replicas and leaders spread onto it. A new shard takes new jobs,
@@ -248,14 +293,14 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     name, equals, address = pair.partition("=")
     if not equals:
         raise Invalid(f"{pair} must be NAME=HOST:PORT")
+    zone = zone.removeprefix(f"{name}=")  # as `init` takes it
     admin = load_profile(dir / "admin.toml")
     view: View = _call(admin, api.ReadView(), View)
-    folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only)
+    folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only, zone=zone)
     try:
         joined = view.version + 1  # as in its folder
-        _change_nodes(
-            admin, api.AddNode(name=name, address=address, replicas=not gateway_only, joined=joined)
-        )
+        call = api.AddNode(name=name, address=address, replicas=not gateway_only, joined=joined, zone=zone)
+        before = _change_view(admin, call)
     except BaseException:
         shutil.rmtree(folder)  # so that the command can be run again
         raise
@@ -263,6 +308,7 @@ def add(dir: Path, pair: str, gateway_only: bool, gateways: int | None) -> None:
     _edit_profiles(dir, lambda nodes: nodes if balancer_of(nodes, known) else nodes | {name: address})
     click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
     click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
+    warn_of_zones(replace(before, nodes=before.nodes | {name: NodeInfo(address, call.replicas, zone=zone)}))
     if set(view.former.get(name, ())) - {address}:
         click.echo(
             f"Note: an earlier {name} had another address. Workers and relays of earlier releases go on "
@@ -290,22 +336,101 @@ def remove(dir: Path, name: str, wait: bool, timeout: float) -> None:
     admin = load_profile(dir / "admin.toml")
     if admin.nodes.keys() == {name}:
         raise Conflict(f"{dir / 'admin.toml'} lists no other node to talk to")
-    _change_nodes(admin, api.RemoveNode(name=name))
+    before = _change_view(admin, api.RemoveNode(name=name))
     _edit_profiles(dir, lambda nodes: {other: at for other, at in nodes.items() if other != name})
     click.echo(f"Node {name} is leaving. If it runs, keep it running until `tallyhouse status` drops it.")
+    warn_of_zones(
+        replace(before, nodes={other: info for other, info in before.nodes.items() if other != name})
+    )
     if wait:
         _await_departure(dir / "admin.toml", name, timeout)
         click.echo(f"Node {name} has left, and can be switched off.")
 
 
-def _change_nodes(admin: Profile, change: api.AddNode | api.RemoveNode) -> None:
-    """It names the view that it was made for, so that a late copy cannot undo a later change."""
+@node.command("zone")
+@click.argument("pairs", metavar="NODE=ZONE...", nargs=-1, required=True)
+@profile_option
+def set_zones(pairs: tuple[str, ...], profile: str | None) -> None:
+    """Say which zone each node is in. `NODE=` takes its zone away.
+
+    Replicas then move until no zone has a majority of any group, where the nodes allow that.
+    """
+    admin, zones = load_profile(profile), parse_zones(pairs)
+    _change_view(admin, api.SetZones(zones=zones))
+    click.echo(f"Set the zone of {', '.join(zones)}. Follow any moves with `tallyhouse status`.")
+    warn_of_zones(_call(admin, api.ReadView(), View))
+
+
+@click.group()
+def cluster() -> None:
+    """Change a running cluster's settings. `tallyhouse status` shows those that are set."""
+
+
+@cluster.command("set")
+@click.option(
+    "--replace-after",
+    metavar="TIME",
+    help="Move a node's replicas to spare nodes once it has been dead for this long, such as 5m. "
+    "A new cluster has `never`.",
+)
+@click.option(
+    "--team-max-bytes",
+    metavar="SIZE",
+    help="Open no round for a team that has this much history, such as 200G. A new cluster has `none`.",
+)
+@store_option
+@click.option("--store-moved", is_flag=True, help="You have copied the present store's objects to that one.")
+@profile_option
+def set_settings(
+    replace_after: str | None, team_max_bytes: str | None, store: str, store_moved: bool, profile: str | None
+) -> None:
+    """Change settings of the whole cluster."""
+    change, told = api.SetCluster(), []
+    if replace_after is not None:
+        change.replace_after = seconds = None if replace_after == "never" else _replace_after_s(replace_after)
+        told.append(_replacing(seconds))
+    if team_max_bytes is not None:
+        change.team_max_bytes = most = None if team_max_bytes == "none" else _team_bytes(team_max_bytes)
+        told.append(_sharing(most))
+    if not (told or store):
+        raise Invalid("nothing to change: give a setting such as --team-max-bytes 200G")
+    if store:
+        present = _call(profile, api.ReadView(), View).store
+        make_folder("" if present else store)
+        _call(profile, api.SetStore(store=store, instead_of=present if store_moved else ""))
+        click.echo(describe_store(store))
+    if told:
+        _change_view(load_profile(profile), change)
+        click.echo("\n".join(told))
+
+
+def _replace_after_s(text: str) -> float:
+    seconds = parse_seconds(text) or 0
+    if not api.LEAST_REPLACE_S <= seconds <= api.MOST_REPLACE_S:
+        raise Invalid(f"--replace-after is {text!r}; give a time from 1s to 365d, such as 5m or 2h, or never")
+    return seconds
+
+
+def _team_bytes(text: str) -> int:
+    most = parse_bytes(text) or 0
+    if not api.LEAST_TEAM_BYTES <= most <= api.MOST_TEAM_BYTES:
+        raise Invalid(f"--team-max-bytes is {text!r}; give a size from 1K to 1024P, such as 200G, or none")
+    return most
+
+
+def _replacing(seconds: float | None) -> str:
+    if seconds is None:
+        return "A dead node keeps its replicas until it is removed."
+    return f"A dead node's replicas move to spare nodes after {seconds:,.10g} s."
+
+
+def _sharing(most: int | None) -> str:
+    return f"Each team may keep {size(most)} of history." if most else "Teams' histories have no limit."
+
+
+def _change_view(admin: Profile, change: api.ViewChange) -> View:
     with connected(admin, advice="") as client:
-        view: View = client.call(api.ReadView(), View)
-        while client.call(replace(change, seen=view.version), int | None) is not None:
-            view = client.call(api.ReadView(), View)
-            if isinstance(change, api.RemoveNode) and change.name not in view.nodes:
-                return  # an attempt whose reply was lost has done it
+        return client._change_view(change)
 
 
 def _await_departure(profile: Path, name: str, timeout: float) -> None:

@@ -20,6 +20,7 @@ _KINDS = {kind.__name__: kind for kind in get_args(Aggregate) if kind is not Fie
 _RULES: dict[str, Callable[[Any], Until]] = {"lead": Lead, "stderr": StdErr}
 _HELP = {
     "fanout": "Workers to ask in each round.",
+    "seats_per_worker": "The most seats of one round that a worker takes, each in a slot of its own.",
     "deadline": "Seconds from a round's start to its seal, at most.",
     "version": "Only workers whose handler has this version; '*' mixes versions. Default: one in each round.",
     "quorum": "Share of the live seats that closes a round.",
@@ -107,11 +108,6 @@ def _parse_budget(_: click.Context, __: click.Parameter, pairs: tuple[str, ...])
 
 def _amount(text: str) -> float | None:
     return None if text == "none" else int(text) if text.isdecimal() else float(text)
-
-
-def budget_with(budget: Amounts | None, changes: Amounts) -> dict[str, float] | None:
-    """Names that are not given keep their amounts."""
-    return {name: most for name, most in {**(budget or {}), **changes}.items() if most is not None} or None
 
 
 def named_texts(pairs: tuple[str, ...], example: str) -> dict[str, str]:

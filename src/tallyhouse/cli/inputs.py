@@ -1,6 +1,5 @@
 """Turns a file's records into keyed inputs. All of it is checked before any is submitted."""
 
-import hashlib
 import os
 import weakref
 from array import array
@@ -21,13 +20,12 @@ from tallyhouse.cli.json_files import json_values
 from tallyhouse.cli.large_files import LargeFile, NeedsWholeFile
 from tallyhouse.cli.records import Record
 from tallyhouse.cli.tables import Dialect
-from tallyhouse.client.versions import SAMPLE_KEYS
-from tallyhouse.client.window import known_keys
+from tallyhouse.client.window import SAMPLE_KEYS, known_keys
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import check_name, encode_input
+from tallyhouse.model.question import key_of_encoded
 from tallyhouse.text import counted
-from tallyhouse.wire.calls import FIRST_KEYS
 
 COLUMNS_SHOWN = 30
 WHOLE_BYTES = 2 << 20  # of a file that is read at once
@@ -139,7 +137,7 @@ class LargeInputs:
             hashes.extend(map(hash, keys if key_field else ()))
             self.largest = nlargest(1, self.largest + inputs, key=lambda each: len(each.data))
             self._count += len(keys)
-        self.sample_keys = known_keys(dict.fromkeys(spread.first + spread.keys))
+        self.sample_keys = known_keys(dict.fromkeys(spread.keys))
         ordered = np.sort(hashes)
         if repeated := set(ordered[1:][ordered[1:] == ordered[:-1]].tolist()):
             deque(_unique(each for each in self._read() if hash(each.key) in repeated), maxlen=0)
@@ -159,18 +157,16 @@ class LargeInputs:
 
 
 class _Spread:
-    """The first keys of a file, and an even spread of them all, taken before its length is known."""
+    """An even spread of a file's keys, taken before its length is known."""
 
     def __init__(self) -> None:
-        self.first, self.keys, self._step = list[str](), list[str](), 1
+        self.keys, self._step = list[str](), 1
 
     def wanted_after(self, count: int) -> slice:
         return slice(-count % self._step, None, self._step)
 
     def add(self, wanted: Iterable[str]) -> None:
         self.keys += wanted
-        if self._step == 1:
-            self.first = self.keys[:FIRST_KEYS]
         while len(self.keys) > 2 * SAMPLE_KEYS:
             self.keys, self._step = self.keys[::2], 2 * self._step
 
@@ -201,12 +197,13 @@ class _Keying:
             yield Input(place, key, value, data, row_numbers if self._input_field is None else None)
 
     def _hashed(self, data: bytes) -> str:
-        number = int.from_bytes(hashlib.sha256(values.canonical(data)).digest()[:8])
+        key = key_of_encoded(data)
+        number = int(key, 16)  # which takes less memory
         if number not in self._hashes:
             self._hashes.add(number)
-            return f"{number:016x}"
+            return key
         self._copies[number] += 1
-        return f"{number:016x}-{self._copies[number] + 1}"
+        return f"{key}-{self._copies[number] + 1}"
 
 
 def _unique(inputs: Iterable[Input]) -> Iterator[Input]:
@@ -253,12 +250,6 @@ def _key(value: object) -> str:
     key = str(value).strip()
     check_name("a key", key)
     return key
-
-
-def _are_sound(keys: list[str]) -> bool:
-    with suppress(ValueError):
-        return all(map(_key, keys))
-    return False
 
 
 def _field(record: Any, name: str) -> Any:

@@ -7,18 +7,19 @@ import msgspec
 
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
-from tallyhouse.cli.definition import budget_with, given, parse_aggregate, parse_input, settings_options
+from tallyhouse.cli.definition import given, parse_aggregate, parse_input, settings_options
+from tallyhouse.cli.disks import trim
 from tallyhouse.cli.seals import export, watch
 from tallyhouse.client.sync import Job
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobInfo
-from tallyhouse.model.notes import Amounts, describe
+from tallyhouse.model.notes import Amounts, checked_amounts, describe
 from tallyhouse.text import columns
 
 name_argument = click.argument("name")
 
 
-@click.group(commands=[export, watch])
+@click.group(commands=[export, trim, watch])
 def job() -> None:
     """Create, list, watch, export and change jobs."""
 
@@ -27,6 +28,7 @@ def job() -> None:
 @name_argument
 @click.option("--handler", required=True, help="The workers' handler to call.")
 @click.option("--aggregate", required=True, help="""As in Python: 'Stats(lo=0, hi=10)', '{"n": Sum()}'.""")
+@click.option("--source", metavar="JOB", help="Follow that job: run a round on each of its seals.")
 @settings_options
 @click.option("--paused", is_flag=True, help="Open no round until `job resume`.")
 @profile_option
@@ -87,10 +89,14 @@ def update(name: str, input_: str | None, profile: str | None, as_json: bool, **
     standing = None if input_ is None else parse_input(input_)
     with connected(profile) as client:
         found = attach(client, name)
-        if "budget" in settings:
-            settings["budget"] = budget_with(found.spec.budget, settings["budget"])
+        budget = settings.pop("budget", None)
+        checked_amounts(
+            "the budget", {name: most for name, most in (budget or {}).items() if most is not None}
+        )
         if settings:
             found.update(**settings)
+        if budget:
+            found.change_budget(budget)
         if input_ is not None:
             found.set_input(standing)
         _report(found, as_json)

@@ -57,7 +57,8 @@ def json_values(text: str, line: int = 1) -> Iterator[JsonValue]:
             names_its_line = isinstance(error, json.JSONDecodeError) and error.lineno == first_line
             place = "" if names_its_line else f"line {first_line}: "
             raise Invalid(place + values.json_fault(error)) from None
-        line = first_line + text.count("\n", start, end)
+        is_one_line = text.find("\n", start, end) < 0  # which is many times quicker than a count
+        line = first_line if is_one_line else first_line + text.count("\n", start, end)
         if not _LINE_END.match(text, end):
             value_text, rest = text[start:end], text[end : end + 30]
             raise Invalid(f"line {line}: found {rest!r} after the JSON value {shown(value_text)}")

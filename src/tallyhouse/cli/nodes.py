@@ -1,5 +1,6 @@
 """Commands that make and run nodes. Each imports what it needs, so that `--help` stays quick."""
 
+import gc
 import shlex
 import signal
 import time
@@ -12,8 +13,11 @@ import click
 from tallyhouse.config.node import load_node
 from tallyhouse.config.private import ignore_names
 from tallyhouse.config.profile import PROFILES, marked_up, up_link
+from tallyhouse.config.store import BESIDE_NODES, describe_store, make_folder, store_for, store_named
 from tallyhouse.errors import Invalid, Unavailable
-from tallyhouse.model.view import HTTP_PORT
+from tallyhouse.model.view import CATALOG, HTTP_PORT, View
+from tallyhouse.model.zones import choose, majority_zone
+from tallyhouse.text import counted
 
 shards_option = click.option(
     "--shards", type=int, help="Default: one for each node that holds replicas, now or later."
@@ -24,10 +28,24 @@ gateways_option = click.option(
 replicas_option = click.option(
     "--replicas", type=int, help="Of each shard: 3 or 5. Default: 5 if that many nodes hold them."
 )
+store_option = click.option(
+    "--store",
+    metavar="URL",
+    default="",
+    callback=lambda context, option, given: given and store_named(given),
+    help="For large values: s3://, gs:// or az://, or a folder that every node can reach.",
+)
 
 
 def layout_options(command: Callable[..., None]) -> Callable[..., None]:
     for option in (
+        click.option(
+            "--zone",
+            "zones",
+            metavar="NODE=ZONE",
+            multiple=True,
+            help="Repeatable. No zone is given a majority of any group, where the nodes allow that.",
+        ),
         click.option("--tls/--no-tls", default=None, help="Default: on, unless every address is loopback."),
         click.option("--gateway-only", metavar="NAME", multiple=True, help="A node that holds no replicas."),
         click.option(
@@ -44,35 +62,75 @@ def layout_options(command: Callable[..., None]) -> Callable[..., None]:
 @shards_option
 @gateways_option
 @replicas_option
+@store_option
 def init(
     dir: Path,
     pairs: tuple[str, ...],
     gateway_only: tuple[str, ...],
+    zones: tuple[str, ...],
     tls: bool | None,
     shards: int | None,
     gateways: int | None,
     replicas: int | None,
+    store: str,
 ) -> None:
     """Write a new cluster's node folders and profiles into DIR."""
     from tallyhouse.config.init import init_cluster
 
     nodes = parse_nodes(pairs)
     init_cluster(
-        dir, nodes, tls=tls, shards=shards, gateways=gateways, gateway_only=gateway_only, replicas=replicas
+        dir,
+        nodes,
+        tls=tls,
+        shards=shards,
+        gateways=gateways,
+        gateway_only=gateway_only,
+        replicas=replicas,
+        zones=parse_zones(zones),
+        store=store,
     )
+    if store:
+        click.echo(describe_store(store))
     say_how_to_run(dir, nodes)
 
 
 def parse_nodes(pairs: tuple[str, ...]) -> dict[str, str]:
-    nodes: dict[str, str] = {}
+    return _by_node(pairs, "--node {} must be NAME=HOST:PORT")
+
+
+def parse_zones(pairs: tuple[str, ...]) -> dict[str, str]:
+    return _by_node(pairs, "the zone {} must be given as NODE=ZONE")
+
+
+def _by_node(pairs: tuple[str, ...], complaint: str) -> dict[str, str]:
+    values: dict[str, str] = {}
     for pair in pairs:
-        name, equals, address = pair.partition("=")
+        name, equals, value = pair.partition("=")
         if not equals:
-            raise Invalid(f"--node {pair} must be NAME=HOST:PORT")
-        if name in nodes:
+            raise Invalid(complaint.format(pair))
+        if name in values:
             raise Invalid(f"node {name} is given twice")
-        nodes[name] = address
-    return nodes
+        values[name] = value
+    return values
+
+
+def warn_of_zones(view: View) -> None:
+    """Of what no move of replicas can mend."""
+    zones = view.zones
+    staying = [name for name, info in view.nodes.items() if info.replicas and not info.leaving]
+    size = len(view.groups[CATALOG])
+    if majority_zone(choose(staying, size, zones), zones):
+        click.echo(
+            f"Note: these nodes cannot hold {counted(size, 'replica')} without a majority in one zone, "
+            "whose loss would stop jobs. Add nodes in other zones; it takes three zones at least.",
+            err=True,
+        )
+    if zones and (unplaced := [name for name in staying if name not in zones]):
+        click.echo(
+            f"Note: no zone is set for {', '.join(unplaced)}, so each counts as a zone of its own. "
+            "`tallyhouse node zone` sets one.",
+            err=True,
+        )
 
 
 def say_how_to_run(dir: Path, nodes: dict[str, str]) -> None:
@@ -81,6 +139,7 @@ def say_how_to_run(dir: Path, nodes: dict[str, str]) -> None:
         click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}    # {address}")
     click.echo(f"Profiles: {', '.join(str(dir / f'{name}.toml') for name in PROFILES)}")
     click.echo(f"Keep the rest of {dir} private: it holds the cluster's secret and the key of its CA.")
+    warn_of_zones(load_node(dir / next(iter(nodes))).view())
 
 
 @click.command()
@@ -110,13 +169,16 @@ def renew(dir: Path, names: tuple[str, ...]) -> None:
 @click.option(
     "--trust-view",
     is_flag=True,
-    help="Vouch that the view which 0.2.0 or older saved here is this cluster's, when no catalog can.",
+    help="Allow `recover` by the view that 0.2.0 or older saved here, when no catalog can confirm it.",
 )
 def serve(folder: Path, trust_view: bool) -> None:
     """Run the node in FOLDER until SIGTERM or Ctrl-C."""
     config = load_node(folder)
+    gc.disable()  # imports leave little garbage, and searching for it took a sixth of their time
     from tallyhouse.node import old_view, supervisor
 
+    gc.freeze()
+    gc.enable()
     if trust_view:
         old_view.trust_old_view(config)
     supervisor.serve(config)
@@ -128,11 +190,12 @@ def serve(folder: Path, trust_view: bool) -> None:
 @click.option("--tls", is_flag=True, help="Use TLS although every address is loopback.")
 @shards_option
 @gateways_option
-def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | None) -> None:
+@store_option
+def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | None, store: str) -> None:
     """Run a whole cluster on this machine until interrupted.
 
     Its files are in DIR, by default .tallyhouse. A cluster that is already there is resumed with its own
-    settings. While it runs, commands and the library need no profile.
+    settings. Large values go to DIR/store. While it runs, commands and the library need no profile.
     """
     from tallyhouse.config.init import cluster_files
     from tallyhouse.node.local import LocalCluster
@@ -141,11 +204,13 @@ def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | Non
         signal.signal(number, signal.default_int_handler)
     with (
         suppress(KeyboardInterrupt),
-        LocalCluster(dir, nodes, tls, shards, gateways) as cluster,
+        LocalCluster(dir, nodes, tls, shards, gateways, store=store or BESIDE_NODES) as cluster,
         _advertised(cluster.profile("admin")),
     ):
         ignore_names(dir, cluster_files(cluster.names))  # a resumed folder may have lost its .gitignore
         config = cluster.config(cluster.names[0])
+        if not config.store(config.view()):  # an earlier release made it
+            _give_store(cluster.profile("admin"), config.folder, store or BESIDE_NODES)
         host, port = config.listen(HTTP_PORT)
         click.echo(f"Nodes {', '.join(cluster.names)} are up. Ctrl-C stops them.")
         click.echo(f"Dashboard: {'https' if config.server_tls() else 'http'}://{host}:{port}/")
@@ -154,6 +219,15 @@ def up(dir: Path, nodes: int, tls: bool, shards: int | None, gateways: int | Non
         while any(map(cluster.running, cluster.names)):
             time.sleep(0.5)
         raise Unavailable(f"every node has exited; see {dir}/*/node.log")
+
+
+def _give_store(admin: Path, node: Path, store: str) -> None:
+    from tallyhouse.cli.connect import connected
+    from tallyhouse.wire.api import SetStore
+
+    make_folder(store_for(node, store))
+    with connected(admin) as client:
+        client.call(SetStore(store=store), None)
 
 
 @contextmanager

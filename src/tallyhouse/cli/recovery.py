@@ -17,6 +17,7 @@ from tallyhouse.config.profile import Profile
 from tallyhouse.config.tokens import OTHER_CLUSTER
 from tallyhouse.consensus.ballot import EPOCH_TURNS, epoch, least_epoch_at
 from tallyhouse.errors import Conflict, NotFound, TallyhouseError, Unavailable
+from tallyhouse.formats.numbers import INCOMPATIBLE
 from tallyhouse.model.view import CATALOG, FRONT_PORT, View, endpoint
 from tallyhouse.wire.api import Order, ReadSighting, Recover, Sighting
 from tallyhouse.wire.calls import ReplicaStatus
@@ -49,6 +50,8 @@ async def recover(profile: Profile, through: str | None, without: Sequence[str])
         if is_last or not (out_of_reach or any(order.force or order.gone for order in call.orders)):
             break
         await asyncio.sleep(LOOK_GAP_S)
+    if call.orders:
+        survey.check_releases()
     survey.check_refusals(node for order in call.orders for node in order.gone)
     survey.check_silent_replicas(call.orders, out_of_reach)
     if not call.orders:
@@ -145,6 +148,13 @@ class _Survey:
             raise _refusal(node, f"it refuses this command: {refusals[node]}")
         if not self.sightings:
             raise Unavailable(f"none of the nodes {', '.join(self._profile.nodes)} answers")
+
+    def check_releases(self) -> None:
+        """Replicas that answer, but cannot link to each other, may be a majority once they can."""
+        for sighting in self._latest.values():
+            for node, why in sighting.obstacles.items():
+                if INCOMPATIBLE in why and node not in self._without:
+                    raise _refusal(node, why)
 
     def check_refusals(self, gone: Iterable[str]) -> None:
         for node in sorted(set(gone) - self._without - self.reached.keys()):

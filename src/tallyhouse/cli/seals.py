@@ -1,11 +1,13 @@
 """Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
 
+import sys
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import click
 import msgspec
@@ -14,12 +16,14 @@ from tallyhouse import values
 from tallyhouse.cli.common import echo_json, json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.inputs import file_argument, json_lines
+from tallyhouse.cli.stored_values import StoredValues
 from tallyhouse.client.sync import Job, Seal
 from tallyhouse.errors import Expired, Invalid, NotFound
 from tallyhouse.model import export as exports
 from tallyhouse.model.explaining.explain import Explanation
 from tallyhouse.model.explaining.progress import Progress
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.explaining.timeline import Timeline
+from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.text import columns, counted, printable
 
 VALUE_CHARS = 100
@@ -30,13 +34,23 @@ HEADING = (
     f"{'version':<10}  {'key':<16}  value"
 )
 
+T = TypeVar("T")
+Exported = list[tuple[SealRecord, Detail | None, bytes | None]]  # each with its input
+Account = Explanation | Timeline | Progress
+Teller = Callable[[Seal], Account]
+
 count_option = click.option("--count", type=click.IntRange(1), help="Stop after this many seals.")
+load_option = click.option(
+    "--load", is_flag=True, help="Fetch the stored parts of values, in place of blobs."
+)
 
 
-def seal_line(seal: Seal, job: Job, as_json: bool) -> str:
+def seal_line(seal: Seal, job: Job, as_json: bool, load: bool) -> str:
     """A line of JSON, or one to go under HEADING."""
     aggregate = job.spec.aggregate
-    fields = exports.summary(seal.record, aggregate, exports.json_value(seal.record, aggregate))
+    is_loaded = load and seal.status != "short" and seal._has_blobs
+    shown = values.to_json(seal.load()) if is_loaded else exports.json_value(seal.record, aggregate)
+    fields = exports.summary(seal.record, aggregate, shown)
     if as_json:
         return msgspec.json.encode(fields).decode()
     value = "-" if seal.status == "short" else msgspec.json.encode(fields["value"]).decode()
@@ -55,9 +69,12 @@ def echo_lines(text: str, as_json: bool) -> None:
 @click.argument("name")
 @click.option("--after", type=click.IntRange(0), help="Start after this round. Default: with the next seal.")
 @count_option
+@load_option
 @profile_option
 @json_option
-def watch(name: str, after: int | None, count: int | None, profile: str | None, as_json: bool) -> None:
+def watch(
+    name: str, after: int | None, count: int | None, load: bool, profile: str | None, as_json: bool
+) -> None:
     """Print each seal as it comes, until the job is closed."""
     with connected(profile) as client:
         job = attach(client, name)
@@ -65,7 +82,7 @@ def watch(name: str, after: int | None, count: int | None, profile: str | None, 
         if not as_json:
             click.echo(HEADING)
         for seal in islice(seals, count):
-            echo_lines(seal_line(seal, job, as_json), as_json)
+            echo_lines(seal_line(seal, job, as_json, load), as_json)
 
 
 @click.command()
@@ -73,25 +90,75 @@ def watch(name: str, after: int | None, count: int | None, profile: str | None, 
 @click.option("--after", type=click.IntRange(0), default=0, help="Start after this round.")
 @count_option
 @click.option("--contributors/--no-contributors", default=True, help="With any kept values. Default: yes.")
+@click.option(
+    "--format", "form", type=click.Choice(["jsonl", "parquet"]), default="jsonl", help="Default: jsonl."
+)
+@click.option("--seats", is_flag=True, help="With parquet: a row for each seat, and not for each round.")
+@click.option("--load", is_flag=True, help="With parquet: fetch the stored parts of values.")
 @profile_option
 @click.option("--json", is_flag=True, hidden=True, expose_value=False)
-def export(name: str, after: int, count: int | None, contributors: bool, profile: str | None) -> None:
-    """Print the seals so far as JSON Lines, which `tallyhouse verify` can check."""
+def export(
+    name: str,
+    after: int,
+    count: int | None,
+    contributors: bool,
+    form: str,
+    seats: bool,
+    load: bool,
+    profile: str | None,
+) -> None:
+    """Print the seals so far: as JSON Lines, which `tallyhouse verify` can check, or as a Parquet table."""
+    if form == "parquet":
+        _export_table(name, profile, seats, after=after, count=count, load=load)
+        return
+    if seats or load:
+        raise click.UsageError("--seats and --load need --format parquet")
     with connected(profile) as client:
         job = attach(client, name)
-        last, aggregate = job.info().sealed, job.spec.aggregate
-        seals = islice(job.seals(after, follow=False), min(count or last, max(0, last - after)))
+        aggregate = job.spec.aggregate
+        seals = islice(job.seals(after, follow=False), count)
         try:
-            for some in _in_batches(seals, job):
-                details = job.details([seal.round for seal in some]) if contributors else [None] * len(some)
-                inputs = job._inputs(seal.round for seal in some)
+            for some in _read_ahead(_with_details(seals, job, contributors)):
                 lines = (
                     exports.export(seal, aggregate, detail, exports.json_value(seal, aggregate), asked)
-                    for seal, detail, asked in zip(some, details, inputs, strict=True)
+                    for seal, detail, asked in some
                 )
                 click.echo(msgspec.json.Encoder().encode_lines(lines), nl=False)
         except Expired as error:
             raise Expired(f"{error}. Start later with --after") from None
+
+
+def _export_table(name: str, profile: str | None, seats: bool, **options: Any) -> None:
+    if sys.stdout.isatty():
+        raise click.UsageError("Parquet is binary, so send it to a file, as in `> grades.parquet`")
+    with connected(profile) as client:
+        table = attach(client, name).table(seats, **options)
+    import pyarrow.parquet
+
+    file = pyarrow.BufferOutputStream()
+    pyarrow.parquet.write_table(table, file, compression="zstd", write_page_checksum=True)
+    click.echo(file.getvalue().to_pybytes(), nl=False)
+
+
+def _read_ahead(batches: Iterator[list[T]]) -> Iterator[list[T]]:
+    """The cluster works on the next batch while this one is used."""
+    pool = ThreadPoolExecutor(1)
+    try:
+        reading = pool.submit(next, batches, None)
+        while (some := reading.result()) is not None:
+            reading = pool.submit(next, batches, None)
+            yield some
+    finally:
+        pool.shutdown(wait=False)  # a read ends as the client closes
+
+
+def _with_details(seals: Iterator[Seal], job: Job, contributors: bool) -> Iterator[Exported]:
+    """Seals, inputs and details are each read a batch ahead of the next."""
+    batches = _read_ahead(_in_batches(seals, job))
+    with_inputs = (list(zip(some, job._inputs(each.round for each in some), strict=True)) for some in batches)
+    for some in _read_ahead(with_inputs):
+        details = job.details(seal.round for seal, _ in some) if contributors else [None] * len(some)
+        yield [(seal, detail, asked) for (seal, asked), detail in zip(some, details, strict=True)]
 
 
 def _in_batches(seals: Iterator[Seal], job: Job) -> Iterator[list[SealRecord]]:
@@ -117,10 +184,17 @@ def _in_batches(seals: Iterator[Seal], job: Job) -> Iterator[list[SealRecord]]:
 @click.argument("round", type=click.IntRange(1), required=False)
 @click.option("--key", help="Explain this key's current input, under the job's version and needs.")
 @click.option("--seats", is_flag=True, help="List each seat of that sealed round instead.")
+@click.option("--timeline", is_flag=True, help="Say where its time went instead: queue, workers or cluster.")
 @profile_option
 @json_option
 def explain(
-    name: str, round: int | None, key: str | None, seats: bool, profile: str | None, as_json: bool
+    name: str,
+    round: int | None,
+    key: str | None,
+    seats: bool,
+    timeline: bool,
+    profile: str | None,
+    as_json: bool,
 ) -> None:
     """Account for every seat of a round: by default the latest short one, or else the latest.
 
@@ -128,6 +202,8 @@ def explain(
     """
     if round is not None and key is not None:
         raise click.UsageError("give either ROUND or --key")
+    if seats and timeline:
+        raise click.UsageError("give either --seats or --timeline")
     if seats and round is None and key is None:
         raise click.UsageError("--seats needs ROUND or --key")
     with connected(profile) as client:
@@ -135,7 +211,9 @@ def explain(
         if seats:
             _list_seats(job.seal(round, timeout=0, key=key, ordered=False), as_json)
             return
-        accounts = _most_telling(job) if round is None and key is None else [_account(job, round, key)]
+        tell: Teller = Seal.timeline if timeline else Seal.explain
+        is_named = round is not None or key is not None
+        accounts = [_account(job, tell, round, key)] if is_named else _most_telling(job, tell)
     if as_json:
         echo_json(accounts[0])
     else:
@@ -154,20 +232,20 @@ def _list_seats(seal: Seal, as_json: bool) -> None:
     click.echo(columns([list(rows[0]), *cells]))
 
 
-def _account(job: Job, round: int | None, key: str | None = None) -> Explanation | Progress:
+def _account(job: Job, tell: Teller, round: int | None, key: str | None = None) -> Account:
     """A round may seal between any two calls, so its seal is looked for again at the end."""
     with suppress(NotFound):
-        return job.seal(round, timeout=0, key=key, ordered=False).explain()
+        return tell(job.seal(round, timeout=0, key=key, ordered=False))
     with suppress(NotFound):
         return job.progress(round, key=key)
-    return job.seal(round, timeout=0, key=key, ordered=False).explain()
+    return tell(job.seal(round, timeout=0, key=key, ordered=False))
 
 
-def _most_telling(job: Job) -> list[Explanation | Progress]:
+def _most_telling(job: Job, tell: Teller) -> list[Account]:
     """After a sealed round comes the one that is holding up others, if any is."""
     info = job.info()
     try:
-        accounts = [job.latest_short().explain() if info.short else _account(job, max(1, info.sealed))]
+        accounts = [tell(job.latest_short()) if info.short else _account(job, tell, max(1, info.sealed))]
     except Expired as error:
         raise Expired(f"{error}. Name the round to explain") from None
     if info.sealed and info.submitted > info.sealed and info.spec.every is None:
@@ -178,25 +256,32 @@ def _most_telling(job: Job) -> list[Explanation | Progress]:
 
 @click.command()
 @file_argument
+@click.option("--stored", is_flag=True, help="Also fetch each stored value from the cluster, and check it.")
+@profile_option
 @json_option
-def verify(file: Path, as_json: bool) -> None:
-    """Check exported rounds, with no cluster.
+def verify(file: Path, stored: bool, profile: str | None, as_json: bool) -> None:
+    """Check exported rounds. Only --stored needs a cluster.
 
     It checks each digest and contributor hash, and recomputes the result where values were kept.
     """
     passed: Counter[str] = Counter()
     failures, old = [], 0
-    for number, line in json_lines(file):
-        try:
-            passed.update(exports.verify(line))
-            old += exports.is_of_old_seal(line)
-        except Invalid as error:
-            failures.append({"line": number, "error": str(error)})
+    with connected(profile) if stored else nullcontext() as client:
+        objects = StoredValues(client)
+        for number, line in json_lines(file):
+            try:
+                checks = exports.verify(line)
+                objects.check(line)
+                passed.update(checks)
+                old += exports.is_of_old_seal(line)
+            except Invalid as error:
+                failures.append({"line": number, "error": str(error)})
     if not passed and not failures:
         raise Invalid(f"{file} has no rounds; make it with `tallyhouse job export`")
     if as_json:
-        checks = {check: passed[check] for check in ("digest", "contributors", "result")}
-        echo_json({"ok": not failures, "passed": checks, "old_seals": old, "failures": failures})
+        counts = {check: passed[check] for check in ("digest", "contributors", "result")}
+        more = {"stored": {"named": objects.named, "passed": objects.passed}} if objects.named else {}
+        echo_json({"ok": not failures, "passed": counts, "old_seals": old, "failures": failures} | more)
     else:
         for failure in failures:
             click.echo(printable(f"FAILED line {failure['line']}: {failure['error']}"))
@@ -204,6 +289,9 @@ def verify(file: Path, as_json: bool) -> None:
             f"{counted(passed['digest'], 'round')} verified and {len(failures):,} failed. Contributors were "
             f"checked in {passed['contributors']:,}, and the result recomputed in {passed['result']:,}."
         )
+        if objects.named:
+            advice = "" if stored else " To check them, add --stored."
+            click.echo(f"Of {counted(objects.named, 'stored value')}, {objects.passed:,} passed.{advice}")
         if old:
             click.echo(
                 f"The seals of {counted(old, 'round')} are of an earlier release, and hold no hash of the "

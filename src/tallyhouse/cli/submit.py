@@ -18,10 +18,10 @@ from tallyhouse.cli.common import json_option, profile_option
 from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.definition import named_texts
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs, with_row_numbers
-from tallyhouse.cli.seals import HEADING, echo_lines, seal_line
-from tallyhouse.client.sync import Job, Run, Seal
-from tallyhouse.client.versions import sample_of
-from tallyhouse.client.window import Encoded, Pair, known_keys
+from tallyhouse.cli.seals import HEADING, echo_lines, load_option, seal_line
+from tallyhouse.client.stowing import most_bytes
+from tallyhouse.client.sync import Client, Job, Run, Seal
+from tallyhouse.client.window import Encoded, Pair, known_keys, sample_of
 from tallyhouse.errors import Conflict
 from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
@@ -73,7 +73,7 @@ class _Tally:
 @file_argument
 @file_options
 @click.option(
-    "--version", help="Insist on grades from this version. Default: the job's, or one that is live."
+    "--version", help="Insist on grades from this version. Default: the job's, or the only one that fits."
 )
 @click.option("--replace", is_flag=True, help="Ask again for keys that have a round with another input.")
 @click.option(
@@ -105,6 +105,7 @@ class _Tally:
     "--detach", is_flag=True, help="Queue the records and exit. Run it again without this for the seals."
 )
 @click.option("--window", type=int, help="Inputs to keep in hand. Default: as many as keep the fleet busy.")
+@load_option
 @profile_option
 @json_option
 def submit(
@@ -119,6 +120,7 @@ def submit(
     meta: dict[str, str],
     detach: bool,
     window: int | None,
+    load: bool,
     profile: str | None,
     as_json: bool,
     **reading: Any,
@@ -143,15 +145,15 @@ def submit(
     }
     with connected(profile) as client:
         found = attach(client, name)
-        output = _Output(found, len(inputs), as_json, tally)
+        output = _Output(found, len(inputs), as_json, load, tally)
         job = Run(found, [], output.flush)
         if isinstance(inputs, list):
             if inputs[0].row_numbers:
                 inputs = _as_graded(job, inputs, reading["key_field"], version)
-            _check_sizes(file, inputs, found.spec.fanout)
+            _check_sizes(client, file, inputs, found.spec.fanout)
             job.keys = known_keys(list(_pairs(inputs)))
         else:
-            _check_sizes(file, inputs.largest, found.spec.fanout)
+            _check_sizes(client, file, inputs.largest, found.spec.fanout)
             job.keys = inputs.sample_keys
         if found.info().state == "paused":
             resume = _suggestion("job", "resume", name)
@@ -218,11 +220,17 @@ def _check_conflicts(tally: _Tally) -> None:
         )
 
 
-def _check_sizes(file: Path, inputs: list[Input], fanout: int) -> None:
-    for place, key, _, data, _ in inputs:
-        if len(data) * fanout > limits.FANNED_INPUT_BYTES:
-            what = f"{file}: {place}: the input of key {key!r} times the job's fan-out of {fanout:,}"
-            limits.check_size(what, len(data) * fanout, limits.FANNED_INPUT_BYTES)
+def _check_sizes(client: Client, file: Path, inputs: list[Input], fanout: int) -> None:
+    most = most_bytes(fanout)
+    large = next((each for each in inputs if len(each.data) > most), None)
+    if large is None or client.status().store:
+        return
+    if len(large.data) > limits.INPUT_BYTES:
+        raise limits.needs_store(
+            f"{file}: {large.place}: the encoded input", len(large.data), limits.INPUT_BYTES
+        )
+    what = f"{file}: {large.place}: the input of key {large.key!r} times the job's fan-out of {fanout:,}"
+    raise limits.needs_store(what, len(large.data) * fanout, limits.FANNED_INPUT_BYTES)
 
 
 def _pairs(inputs: Iterable[Input]) -> Iterator[Pair]:
@@ -232,8 +240,8 @@ def _pairs(inputs: Iterable[Input]) -> Iterator[Pair]:
 class _Output:
     """Lines are written together, but none is held while the run waits."""
 
-    def __init__(self, job: Job, total: int, as_json: bool, tally: _Tally) -> None:
-        self._job, self._as_json, self._tally = job, as_json, tally
+    def __init__(self, job: Job, total: int, as_json: bool, load: bool, tally: _Tally) -> None:
+        self._job, self._as_json, self._load, self._tally = job, as_json, load, tally
         self._bar = _progress() if sys.stderr.isatty() else None
         self._task = self._bar.add_task("", total=total, short=0) if self._bar else None
         self._lines: list[str] = []
@@ -245,7 +253,7 @@ class _Output:
         with self._bar or nullcontext():
             try:
                 for seal in seals:
-                    self._lines.append(seal_line(seal, self._job, self._as_json))
+                    self._lines.append(seal_line(seal, self._job, self._as_json, self._load))
                     self._chars += len(self._lines[-1])
                     self._tally.add(seal)
                     if self._chars > FLUSH_CHARS:

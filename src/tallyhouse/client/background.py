@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from tallyhouse import rerun
 from tallyhouse.blocking import running_loop, wait_unless_starving
 from tallyhouse.errors import Invalid
 
@@ -134,7 +135,8 @@ def _start_loop(
 
 
 def _stop(pid: int, loop: asyncio.AbstractEventLoop, stopped: asyncio.Event, ended: _Flag) -> None:
-    if os.getpid() == pid:
+    """Not as an isolated process ends, where calls may be held for ever."""
+    if os.getpid() == pid and not (rerun.current and rerun.current.is_exiting):
         loop.call_soon_threadsafe(stopped.set)
         while running_loop() is not loop and not ended.is_set:
             time.sleep(ENDING_S)

@@ -14,20 +14,25 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable
+from functools import cached_property
 from time import monotonic
 from typing import Any, NamedTuple
 
+from tallyhouse import rerun
 from tallyhouse.config.profile import Profile
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES, FRONT_PORT, balancer_of, endpoint, still_listed
+from tallyhouse.transfers.store import Nodes
 from tallyhouse.wire.api import (
     BUSY_BEAT_S,
     IDLE_BEAT_S,
     SILENT_S,
+    UNSEEN,
     ClusterInfo,
     DescribeCluster,
     Forward,
     NewLeader,
+    OpenJob,
     Stalling,
 )
 from tallyhouse.wire.calls import Call
@@ -50,6 +55,16 @@ STALL_S = 1.0  # for longer than this without a tick, the program was suspended 
 STALL_COST_S = 0.25  # Only so much of that time counts against a deadline.
 PROMPT_RETRIES = 3
 PAUSE_S = (0.01, 0.05)
+_READS = (
+    "Read",
+    "Describe",
+    "Find",
+    "Count",
+    "List",
+    "All",
+)  # how the names begin of calls that change nothing
+
+_held: list[object] = []  # tasks that wait for ever, whose `finally` the collector would run
 
 
 class Deadline:
@@ -116,10 +131,12 @@ class Connection(Handler):
 
     notices = NewLeader | Stalling
 
-    def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
+    def __init__(
+        self, profile: Profile, node: str | None, timeout: float | None, store_above: int | None = None
+    ) -> None:
         if node is not None and node not in profile.nodes:
             raise NotFound(f"the profile has no node {node!r}; it has {', '.join(profile.nodes)}")
-        self.timeout = timeout
+        self.timeout, self.store_above = timeout, store_above
         self.pinned = node is not None
         self._addresses = dict(profile.nodes) if node is None else {node: profile.nodes[node]}
         self._given = set(self._addresses)
@@ -150,6 +167,11 @@ class Connection(Handler):
         if self._loop is asyncio.get_running_loop():
             await asyncio.wait(tasks)
 
+    @cached_property
+    def nodes(self) -> Nodes:
+        """For calls about the store, from any thread."""
+        return Nodes.of(self._profile, lambda: self._addresses)
+
     def deadline(self, timeout: float | None, what: str = "the cluster did not answer") -> Deadline:
         return Deadline(timeout, what, self._clock)
 
@@ -169,6 +191,8 @@ class Connection(Handler):
         failures = silences = 0
         if self._loop is not asyncio.get_running_loop():
             raise Invalid("an async client belongs to the event loop in which it connected: connect again")
+        if rerun.current:
+            call = await _guarded(rerun.current, call)
         if self._tasks[0].cancelling() and not self._closed:
             return await self._call_at_exit(call, reply, deadline)
         while True:
@@ -384,3 +408,21 @@ class Connection(Handler):
             self._order.remove(node)
             del self._addresses[node]
             self._failures.pop(node, None)
+
+
+async def _guarded(state: rerun.Rerun, call: Call | Callable[[], Call]) -> Call | Callable[[], Call]:
+    """The same call, if an isolated process may make it."""
+    first = call() if callable(call) else call
+    name = type(first.call if isinstance(first, Forward) else first).__name__
+    only_attaches = isinstance(first, OpenJob) and first.seen == UNSEEN
+    is_change = not name.startswith(_READS) and not only_attaches
+    end = monotonic() + state.plan.set_up_s
+    while is_change and state.is_ahead and monotonic() < end:  # it is refused only if it holds that up
+        await asyncio.sleep(0.01)
+    if not isinstance(first, DescribeCluster) and not state.may_call(name, is_change):
+        _held.append(asyncio.current_task())
+        while True:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Event().wait()
+    unsent = [first]
+    return (lambda: unsent.pop() if unsent else call()) if callable(call) else call

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Mapping, Sequence
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, Protocol, TypedDict
 
 import msgspec
 import numpy as np
@@ -11,6 +11,7 @@ from tallyhouse.aggregates import Aggregate, coerce
 from tallyhouse.errors import Invalid
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.stopping import Until
+from tallyhouse.model.teams import QUALIFIER
 from tallyhouse.wire.calls import AskAgain
 
 
@@ -18,6 +19,7 @@ class Settings(TypedDict, total=False):
     """What can be changed on a running job. JobSpec has the defaults."""
 
     fanout: int
+    seats_per_worker: int
     panel: Mapping[str, int] | None
     deadline: float
     version: str | None
@@ -45,9 +47,19 @@ class Settings(TypedDict, total=False):
     until: Until | None
 
 
+class Source(Protocol):
+    """A job, from either client."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def spec(self) -> JobSpec: ...
+
+
 class Definition(Settings, total=False):
     handler: str
     aggregate: Aggregate | Mapping[str, Any]
+    source: Source | str | None
 
 
 def make_spec(definition: Mapping[str, Any]) -> JobSpec:
@@ -62,6 +74,8 @@ def make_spec(definition: Mapping[str, Any]) -> JobSpec:
 
 
 def plain(settings: Mapping[str, Any]) -> dict[str, Any]:
+    if isinstance(getattr(source := settings.get("source"), "spec", None), JobSpec) and source:
+        settings = {**settings, "source": f"{source.spec.team}{QUALIFIER}{source.name}"}
     builtins: dict[str, Any] = msgspec.to_builtins(dict(settings), enc_hook=_unwrap)
     return builtins
 

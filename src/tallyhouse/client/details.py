@@ -8,9 +8,11 @@ from typing import Any, TypeVar
 
 from tallyhouse.client.connection import Deadline
 from tallyhouse.errors import Expired, NotFound
+from tallyhouse.model.explaining.timeline import Times
 from tallyhouse.model.seal import Detail
 from tallyhouse.rounds.replicated import pages
-from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage
+from tallyhouse.transfers.blobs import Blobs
+from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadTimes
 from tallyhouse.wire.pages import read_all
 
 DETAILS = 256  # in one read
@@ -20,8 +22,8 @@ T = TypeVar("T")
 
 
 class Details:
-    def __init__(self, job_id: int, name: str, forward: Callable[..., Awaitable[Any]]) -> None:
-        self._id, self._name, self._forward = job_id, name, forward
+    def __init__(self, job_id: int, name: str, forward: Callable[..., Awaitable[Any]], blobs: Blobs) -> None:
+        self._id, self._name, self._forward, self.blobs = job_id, name, forward, blobs
 
     async def one(self, round: int, names: bool, values: bool) -> Detail:
         call = ReadDetail(job=self._id, round=round, names=names, values=values)
@@ -51,6 +53,10 @@ class Details:
             return self._forward(ReadInputs(job=self._id, rounds=some), list[bytes | None])
 
         return await self._read_all(rounds, read)
+
+    async def times(self, round: int) -> Times:
+        times: Times = await self._forward(ReadTimes(job=self._id, round=round), Times)
+        return times
 
     async def pages(self, round: int, deadline: Deadline | None = None) -> list[bytes]:
         def read(page: int) -> Awaitable[bytes]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from tallyhouse.client.stowing import sent_bytes
 from tallyhouse.errors import Conflict, JobClosed
 from tallyhouse.model.seal import SealRecord
 
@@ -25,7 +26,6 @@ class Item:
     fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
     is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
     round: int = 0  # the latest that a submit gave it
-    is_stranded: bool = False  # that round was queued while the job lacked workers, after its map was left
     seen: int = 0  # a count of the job's changes from before any cancel of it: see Caller
     asks: int = 0  # rounds of its that have sealed, under its present version
     lost_workers: bool = False  # in an earlier round of this run
@@ -39,9 +39,9 @@ class Item:
     was_sealed: bool = False  # already when it was found, so nothing that this run has met touched it
     expired: int = 0  # a reused round, whose seal was gone by the time that it was read
 
-    @property
-    def size(self) -> int:
-        return len(self.input) + len(self.key.encode())
+    def size(self, most_bytes: int) -> int:
+        """In a call, if an input of over so many goes to the store."""
+        return sent_bytes(self.input, most_bytes) + len(self.key.encode())
 
     @property
     def is_answered(self) -> bool:

@@ -5,13 +5,16 @@ import contextlib
 import itertools
 import math
 import os
-from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Mapping
+from datetime import timedelta
 from functools import partial
-from numbers import Real
+from numbers import Integral, Real
 from time import monotonic
 from types import EllipsisType
 from typing import Any, Unpack
 
+from tallyhouse.blobs import Blob
+from tallyhouse.client import budgets
 from tallyhouse.client.connection import Connection, Deadline
 from tallyhouse.client.definition import Settings, check_retry, plain, seconds_until
 from tallyhouse.client.details import Details
@@ -19,11 +22,14 @@ from tallyhouse.client.enqueuing import Enqueuer
 from tallyhouse.client.feed import Feed
 from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.judges import Named
+from tallyhouse.client.keyed_rows import Rows, keyed
 from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.mapping import Mapper, Options
 from tallyhouse.client.maps import Maps
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.rounds import Round, Seal, checked
+from tallyhouse.client.stowing import Stower, most_bytes, needs_store
+from tallyhouse.client.tables import TableReader, check_table
 from tallyhouse.client.tracing import meta_to_send
 from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
 from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys, pairs_of
@@ -31,18 +37,23 @@ from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.job import JobInfo, JobSpec, encode_input
-from tallyhouse.model.notes import Meta
+from tallyhouse.model.notes import Meta, checked_amounts
 from tallyhouse.model.question import hashes_of_input, lost_round
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
+from tallyhouse.transfers.blobs import Blobs, Data
+from tallyhouse.transfers.store import Store, StoreDown
 from tallyhouse.wire.api import DeleteJob, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
 from tallyhouse.wire.calls import (
+    LAST_ROUND,
+    MOST_AGE_S,
     AskAgain,
     DescribeJob,
     DescribeRound,
     FindKey,
     FindShort,
+    PlanTrim,
     ReadClock,
     ReadDetail,
     ReadDetails,
@@ -50,9 +61,12 @@ from tallyhouse.wire.calls import (
     ReadSeals,
     Seals,
     Submit,
+    SubmitMany,
     as_resent,
     new_request,
 )
+from tallyhouse.wire.following import once_fed, still_to_come
+from tallyhouse.wire.objects import Access
 
 POLL_S = 20.0
 IDLE_S = 0.75  # a reader that waited this long, and has as long until the next start, need not ask at once
@@ -76,7 +90,14 @@ class Job:
         self._settled = SettledWaiters(
             self.id, self.name, self._poll, partial(self._forward, deadline=unlimited)
         )
-        self._details = Details(info.id, info.name, self._forward)
+        store = Store(
+            connection.nodes,
+            Access(shard=info.shard, job=info.id),
+            connection.deadline(connection.timeout).timeout,
+        )
+        self._blobs, self._blocking_blobs = Blobs(store, info.id), Blobs(store, info.id, blocks=True)
+        self._stower = Stower(self._blobs)
+        self._details = Details(info.id, info.name, self._forward, self._blobs)
         self._maps = Maps(connection, info.id, info.name)
         self._owner = b""  # of the inputs that it maps or enqueues: see sync.Run
 
@@ -105,12 +126,15 @@ class Job:
         call.input, call.key, call.after = encode_input(input), key, after
         call.input_hash, call.raw_hash = hashes = hashes_of_input(call.input)
         await self._maps.after_those_left()
-        return Round(self, await self._caller.submit(call, self._in_time()), key, hashes, named)
+        number = await self._caller.submit(call, self._in_time())
+        before = len(self._namings)
+        return Round(self.name, number, key, hashes, self.seal, lambda: [named, *self._namings[before:]])
 
     async def map(
         self,
-        inputs: Keyed | AsyncIterable[Pair],
+        inputs: Keyed | Rows | AsyncIterable[Pair],
         *,
+        key: str | None = None,
         ordered: bool = True,
         timeout: float | None = None,
         window: int | None = None,
@@ -126,7 +150,9 @@ class Job:
         while the job lacks workers or room. After `timeout` it takes no more, and stops the unfinished ones.
         With `retry` it asks again for a key that was short in an earlier run, or that the fleet lets down.
         A key that has another input raises Conflict, unless there is `replace` or `on_conflict`.
+        With `key`, the inputs are dicts or a DataFrame's rows, and that column has their keys.
         """
+        inputs = keyed(inputs, key)
         taken = Window(window, ordered, on_conflict)
         mapper = self._mapper(known_keys(inputs), taken, retry, replace, version, timeout, meta)
 
@@ -136,7 +162,7 @@ class Job:
                     await mapper.wait()
                 else:
                     assert isinstance(item.outcome, SealRecord)
-                    seal = Seal(await self._whole(item.outcome, patient=True), self)
+                    seal = Seal(await self._whole(item.outcome, patient=True), self.spec, self._details)
                     seal.key, seal.reused = item.given_key, item.reused
                     yield seal
 
@@ -174,8 +200,9 @@ class Job:
 
     async def enqueue(
         self,
-        inputs: Keyed,
+        inputs: Keyed | Rows,
         *,
+        key: str | None = None,
         retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
@@ -184,8 +211,10 @@ class Job:
     ) -> int:
         """Give each (key, input) a round, as `map` would, and return their count without waiting for seals.
 
-        The rounds run with no driver. After an error, `unsent` has the inputs that were taken in vain.
+        They run with no driver, once the job has its floor of workers. After an error, `unsent` has the
+        inputs that were taken in vain.
         """
+        inputs = keyed(inputs, key)
         queue = self._enqueuer(retry, replace, version, on_conflict, meta)
         await self._maps.after_those_left()
         steps = queue.steps(pairs_of(inputs), known_keys(inputs), self._maps.unsent)
@@ -194,10 +223,15 @@ class Job:
                 await step
         return queue.count
 
+    async def put(self, data: Data) -> Blob:
+        """Store bytes, or the file at a `Path`, once for any number of this job's inputs."""
+        blob: Blob = await self._blobs.put(data)
+        return blob
+
     async def unsent(self) -> list[Pair]:
         """Take back the (key, input) pairs that maps took from iterators, and left without a round.
 
-        Also those that were queued while the job lacked workers. Give them to another `map`.
+        Give them to another `map`.
         """
         await self._maps.after_those_left()
         return self._maps.take_unsent()
@@ -217,7 +251,13 @@ class Job:
         """
         if key is not None and round is None:
             namings = [named.filled_from(self._named) for named in self._namings]
-            seal = await self.seal(await self._find(key), timeout, ordered=ordered)
+            timeout = self._connection.timeout if timeout is ... else timeout
+            number, left_s = await once_fed(
+                partial(self._find, key), math.inf if timeout is None else timeout
+            )
+            if not number:
+                raise (TimeoutError if timeout else NotFound)(still_to_come(self.name, key))
+            seal = await self.seal(number, timeout and left_s, ordered=ordered)
             if seal.key != key_text(key):
                 raise Conflict(lost_round(seal.record))
             return checked(seal, namings)
@@ -235,7 +275,7 @@ class Job:
             records = await (self._waiters if ordered else self._settled).seal(int(round), deadline)
             if not records:
                 raise JobClosed(f"job {self.name!r} was closed before round {round} could open")
-        return Seal(await self._whole(records[0]), self)
+        return Seal(await self._whole(records[0]), self.spec, self._details)
 
     async def latest_short(self) -> "Seal":
         """The seal of the latest round that has settled short. NotFound if there has been none."""
@@ -246,6 +286,8 @@ class Job:
         if key is not None and round is not None:
             raise Invalid("give either a round's number or key=")
         number = round if key is None else await self._find(key)
+        if key is not None and not number:
+            raise NotFound(still_to_come(self.name, key))
         progress: Progress = await self._forward(DescribeRound(job=self.id, round=number), Progress)
         return progress
 
@@ -260,17 +302,18 @@ class Job:
     ) -> AsyncIterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed.
 
-        Without `follow` it stops at the latest seal. `timeout` bounds the wait for each one.
+        Without `follow` it stops at the latest seal as of its start. `timeout` bounds the wait for each one.
         """
-        asked = monotonic()
-        while records := await self._batch(after, follow, timeout):
+        until = None if follow else (await self.info()).sealed
+        asked, sealed_by = monotonic(), ""
+        while records := await self._batch(after, sealed_by, until, timeout):
             caught_up = follow and monotonic() - asked > IDLE_S
             unhurried_until = monotonic() + (self.spec.every or 0) - records[-1].elapsed - IDLE_S
             for record in records:
-                yield Seal(await self._whole(record), self)
+                yield Seal(await self._whole(record), self.spec, self._details)
             if caught_up and monotonic() < unhurried_until:
                 await self._connection.company()
-            after, asked = records[-1].round, monotonic()
+            after, asked, sealed_by = records[-1].round, monotonic(), records[-1].cluster
 
     async def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         """A sealed round's contributors as they are stored."""
@@ -285,6 +328,18 @@ class Job:
         details = await self.details(rounds, values=False)
         return [None if detail is None else contributors_of(detail) for detail in details]
 
+    async def table(
+        self, seats: bool = False, *, after: int = 0, count: int | None = None, load: bool = False
+    ) -> Any:
+        """A `pyarrow.Table` with a row for each sealed round, or for each of their seats.
+
+        It has the first `count` rounds after `after`, or all. Expired ones are left out, with a warning.
+        `load` fetches the stored parts of values, in place of blobs.
+        """
+        check_table(after, count)
+        reader = TableReader(await self.info(), bool(seats), self._forward, self._whole, self._details)
+        return await reader.read(int(after), None if count is None else int(count), load)
+
     async def info(self) -> JobInfo:
         """The job's definition, state and counts, as of now."""
         info: JobInfo = await self._forward(DescribeJob(job=self.id), JobInfo)
@@ -293,13 +348,24 @@ class Job:
 
     async def set_input(self, input: Any) -> None:
         """Replace a periodic job's standing input, from the next round that opens."""
-        await self._change(input=encode_input(input))
+        await self._change(input=await self._stower.standing(encode_input(input), self._most_bytes))
 
     async def update(self, **settings: Unpack[Settings]) -> None:
         """Change settings, from the next round that opens."""
-        await self._change(spec=plain(settings))
+        spec, budget = plain(settings), None
+        if spec.get("budget"):
+            given = checked_amounts("the budget", spec["budget"])
+            budget = partial(budgets.replaced, self.spec.budget or {}, given)
+        await self._change(spec=spec, budget=budget)
         if (named := self._named.after(settings)) != self._named:
             self._namings.append(named)
+
+    async def change_budget(self, changes: Mapping[str, float | None]) -> None:
+        """Set these amounts of the budget, or remove those that are None. Others stay as they are."""
+        if not isinstance(changes, Mapping):
+            raise Invalid("give the budget's changes as a dict, such as {'tokens': 5e6}")
+        amounts = checked_amounts("the budget", {name: n for name, n in changes.items() if n is not None})
+        await self._change(budget=partial(budgets.changed, {**changes, **amounts}))
 
     async def pause(self) -> None:
         """Open no more rounds until `resume`. Open ones finish, and submitted inputs queue."""
@@ -338,6 +404,36 @@ class Job:
             raise deadline.error() from None
         await self._caller.cancel(keys, partial(self._forward, deadline=deadline), bool(running))
 
+    async def trim(
+        self,
+        *,
+        before: float | timedelta | None = None,
+        before_round: int | None = None,
+        dry_run: bool = False,
+    ) -> int:
+        """Expire the sealed rounds that started over `before` seconds ago, or that precede `before_round`.
+
+        Their space is freed, and their keys would be paid for again. It returns the job's last trimmed round,
+        or with `dry_run` only says what that would be.
+        """
+        if (before is None) == (before_round is None):
+            raise Invalid("give either before= or before_round=")
+        plan, seconds = (
+            PlanTrim(job=self.id),
+            before.total_seconds() if isinstance(before, timedelta) else before,
+        )
+        if seconds is not None:
+            if isinstance(seconds, bool) or not isinstance(seconds, Real) or not 0 <= seconds <= MOST_AGE_S:
+                raise Invalid(f"before must be an age, in seconds or as a timedelta, not {before!r:.80}")
+            plan.before_s = float(seconds)
+        elif isinstance(before_round, Integral) and not isinstance(before_round, bool) and before_round > 0:
+            plan.before_round = min(int(before_round), LAST_ROUND)
+        else:
+            raise Invalid(f"before_round must be a round's number, from 1, not {before_round!r:.80}")
+        if dry_run:
+            return int(await self._forward(plan, int))
+        return (await self._caller.trim(plan, self._in_time())).trimmed
+
     async def close(self) -> None:
         """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
         await self._maps.after_those_left()
@@ -350,6 +446,10 @@ class Job:
     @property
     def _named(self) -> Named:
         return self._namings[-1]
+
+    @property
+    def _most_bytes(self) -> int:
+        return most_bytes(self.spec.fanout, self._connection.store_above)
 
     def _mapper(
         self,
@@ -369,8 +469,17 @@ class Job:
         owner = self._owner or (b"" if timeout is None else os.urandom(16))
         named, retry = self._named.at(version), check_retry(retry)
         options = Options(named, retry, bool(replace), owner, keys, timeout, self._connection.timeout)
-        calls = MapCalls(self.id, self.name, self._caller, self._forward, self._connection.deadline)
-        return Mapper(calls, window, Ramp(self.spec.fanout), options._replace(meta=meta_to_send(meta)))
+        calls = MapCalls(
+            self.id, self.name, self._caller, self._forward, self._connection.deadline, self._most_bytes
+        )
+        return Mapper(
+            calls,
+            window,
+            Ramp(self.spec.fanout),
+            options._replace(
+                meta=meta_to_send(meta), most_bytes=self._most_bytes, seats_each=self.spec.seats_per_worker
+            ),
+        )
 
     def _enqueuer(
         self,
@@ -382,13 +491,26 @@ class Job:
     ) -> Enqueuer:
         model = self._submit_model(self._named.at(version), retry, replace, meta)
         model.owner = self._owner
-        return Enqueuer(model, self._caller, self._in_time, on_conflict)
+        return Enqueuer(self.name, model, self._caller, self._in_time, on_conflict)
 
     def _submit_model(self, named: Named, retry: AskAgain, replace: bool, meta: Meta | None) -> Submit:
         call = Submit(job=self.id, input=b"", request=new_request(), meta=meta_to_send(meta))
         call.retry, call.replace = check_retry(retry), bool(replace)
         call.version, call.needs = named
         return call
+
+    async def _begin_with(self, standing: bytes, start_at: float | None, is_new: bool) -> None:
+        """Ends the creation of a job whose standing input is too large to come with it.
+
+        Its creator may have died first, so any driver does this for an unused job. Only one takes effect.
+        """
+        try:
+            stub = await self._stower.standing(standing, self._most_bytes)
+            await self._change(input=stub, start_at=await self._on_clock(start_at or 0), is_first_start=True)
+        except (Invalid, StoreDown):
+            if is_new and not ((info := await self.info()).submitted or info.changes):
+                await self.delete()
+            raise
 
     async def _withdraw(self) -> None:
         await self._caller.withdraw(self._owner, self._in_time())
@@ -400,11 +522,24 @@ class Job:
         stored = await self._details.pages(record.round, self._connection.deadline(None) if patient else None)
         return await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
 
-    async def _batch(self, after: int, follow: bool, timeout: float | None) -> list[SealRecord]:
-        if follow:
-            return await self._next(after, PAGE, self._to_seal(after + 1, timeout))
-        page: Seals = await self._forward(ReadSeals(job=self.id, after=int(after), limit=PAGE), Seals)
-        return page.seals
+    async def _batch(
+        self, after: int, sealed_by: str, until: int | None, timeout: float | None
+    ) -> list[SealRecord]:
+        """`sealed_by` is the cluster of that round's seal, if it was read. A restore may have lost it."""
+        if until is None:
+            seals = await self._next(after, PAGE, self._to_seal(after + 1, timeout))
+        elif after >= until:
+            return []
+        else:
+            call = ReadSeals(job=self.id, after=int(after), limit=PAGE, until=until)
+            seals = (await self._forward(call, Seals)).seals
+        is_by_another = sealed_by and seals and seals[0].cluster != sealed_by
+        if is_by_another and (await self.seal(after)).cluster != sealed_by:
+            raise Conflict(
+                f"round {after} of {self.name!r} was lost in a restore, and its number has been used again; "
+                "go back to the last seal whose digest still matches"
+            )
+        return seals
 
     async def _next(self, after: int, limit: int, deadline: Deadline) -> list[SealRecord]:
         return await self._poll(ReadSeals(job=self.id, after=int(after), limit=limit), deadline)
@@ -442,6 +577,13 @@ class Job:
         reply: Any,
         deadline: Deadline | None = None,
     ) -> Any:
+        if isinstance(call, Submit | SubmitMany) and needs_store(call, self._most_bytes):
+            deadline = deadline or self._connection.deadline(self._connection.timeout)
+            send = partial(self._send, reply=reply, deadline=deadline)
+            return await self._stower.submit(call, self._most_bytes, send, deadline)
+        return await self._send(call, reply, deadline)
+
+    async def _send(self, call: Forwarded, reply: Any, deadline: Deadline | None) -> Any:
         local = isinstance(call, ReadPage) or (
             self._connection.pinned and isinstance(call, ReadSeals | ReadDetail | ReadDetails)
         )

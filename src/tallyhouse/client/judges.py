@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from tallyhouse.model.job import UNDECIDED, check_name
+from tallyhouse.model.job import UNDECIDED, check_name, version_named
 from tallyhouse.model.question import has_judges
 from tallyhouse.model.seal import SealRecord
 
@@ -24,7 +24,7 @@ class Named(NamedTuple):
         if version is None:
             return self
         check_name("version", version)
-        return Named(version, self.needs)
+        return Named(version_named(version), self.needs)
 
     def filled_from(self, present: "Named") -> "Named":
         """An earlier naming that left something open does not excuse others than those now named."""

@@ -7,7 +7,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from tallyhouse import limits
 from tallyhouse.client.connection import Deadline
+from tallyhouse.client.stowing import sent_bytes
 from tallyhouse.client.window import log
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import JobInfo
@@ -27,8 +29,10 @@ class MapCalls:
         caller: Caller,
         forward: Callable[[Any, Any, Deadline], Awaitable[Any]],
         deadline: Callable[[float | None], Deadline],
+        most_bytes: int = limits.INPUT_BYTES,
     ) -> None:
-        self.job_id, self.name = job_id, name
+        """A larger input goes to the store."""
+        self.job_id, self.name, self.most_bytes = job_id, name, most_bytes
         self._caller, self._forward, self._deadline = caller, forward, deadline
         self._waiting_since: float | None = None
         self._told_at: float | None = None
@@ -70,7 +74,7 @@ class MapCalls:
         parts, room = [list[Submit]()], BATCH_BYTES
         beside = call.submits[0].shared_bytes if call.submits else 0  # a map's are all the same
         for submit in call.submits:
-            size = len(submit.input) + len((submit.key or "").encode()) + beside
+            size = sent_bytes(submit.input, self.most_bytes) + len((submit.key or "").encode()) + beside
             if (room := room - size) < 0 and parts[-1]:
                 parts.append([])
                 room = BATCH_BYTES - size

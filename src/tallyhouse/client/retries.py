@@ -2,7 +2,8 @@
 
 A round can miss its quorum through its input or through the fleet, and only the fleet's faults are worth
 another round. It goes by the seal. Failed seats and slow workers point at the input. Seats that never ran,
-too few eligible workers, or a fault of the cluster's own, point at the fleet.
+too few eligible workers, or a fault of the cluster's own, point at the fleet. A round that refused a result
+for its size is never asked again, since that would favour small results.
 
 Lost workers could be either. An input that ends its worker's process also takes along the other tasks that
 ran there, and those would fail again for as long as they were asked in its company. So inputs that use up
@@ -28,6 +29,7 @@ from collections.abc import Callable
 
 from tallyhouse.client.items import Item
 from tallyhouse.errors import Cancelled, JobClosed
+from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import AskAgain
@@ -45,9 +47,11 @@ _OUTAGE = re.compile(  # in a line that is not indented, as a traceback's source
 
 
 class Retries:
-    def __init__(self, enabled: AskAgain, finish: Callable[[Item], None] = lambda _: None) -> None:
-        """`finish` is given each item once it has its outcome."""
-        self.enabled, self._finish = enabled, finish
+    def __init__(
+        self, enabled: AskAgain, finish: Callable[[Item], None] = lambda _: None, seats_each: int = 1
+    ) -> None:
+        """`finish` is given each item once it has its outcome. A worker takes `seats_each` of a round."""
+        self.enabled, self._finish, self._seats_each = enabled, finish, seats_each
         self.short_keys: set[str] = set()  # which this run has given up, should they come again
         self.running = 0
         self.aside: list[Item] = []
@@ -139,15 +143,17 @@ class Retries:
         elif (seal.silent or seal.unknown) and not _handlers_failed(seal):
             self._deadly_until = max(self._deadly_until, seal.started + seal.elapsed)
         is_last = not self.enabled or self._has_given_up or item.fallback is not None or item.asks >= ASKS
-        if is_last or seal.closed_by in ("decided", "cancelled"):
+        is_oversize = any(code.reason in seal.failures for code in SIZE_REFUSALS)
+        if is_last or is_oversize or seal.closed_by in ("decided", "cancelled"):
             self._settle(item)
         elif item.asks == 1 and _was_interrupted(seal):
             self._unsent.appendleft(item)
-        elif seal.status == "short" and _may_have_lost_workers(item, seal):
+        elif seal.status == "short" and _may_have_lost_workers(item, seal, self._seats_each):
             self._lost_workers(item, seal)
         elif (
             self._was_taken_along(seal)
-            or _fleet_was_missing(seal)
+            or (item.asks == 1 and _moved_too_late(seal))
+            or _fleet_was_missing(seal, self._seats_each)
             or _was_disrupted(seal)
             or self._lost_seats_to_outage(item, seal)
         ):
@@ -210,7 +216,8 @@ class Retries:
         """A lack of workers excuses it only once, since on a small fleet the input may be the cause."""
         is_first = not (item.lost_workers or item.is_excused)
         took_many = seal.closed_by == "exhausted" or seal.retried >= seal.silent
-        is_unclear = not took_many or seal.eligible < seal.floor or self._lost_seats_to_outage(item, seal)
+        lacked_workers = seal.eligible * self._seats_each < seal.floor
+        is_unclear = not took_many or lacked_workers or self._lost_seats_to_outage(item, seal)
         item.is_excused = not seal.silent or (is_unclear and not item.lost_workers)
         if item.is_excused and is_first and item.asks < ASKS - 1:
             self._unsent.append(item)
@@ -221,7 +228,9 @@ class Retries:
     def _was_taken_along(self, seal: SealRecord) -> bool:
         """A deadly round's last tasks outlive it, and those that it ran beside may seal before it."""
         is_beside = bool(self._deadly) or seal.started < self._deadly_until + LONGEST_GRACE_S
-        lost_some = seal.silent or seal.unknown or seal.retried or seal.eligible < seal.fanout
+        lost_some = (
+            seal.silent or seal.unknown or seal.retried or seal.eligible * self._seats_each < seal.fanout
+        )
         return seal.status == "partial" and bool((is_beside and lost_some) or (seal.retried and seal.unknown))
 
     def _lost_seats_to_outage(self, item: Item, seal: SealRecord) -> bool:
@@ -269,16 +278,26 @@ class Retries:
         self._finish(item)
 
 
-def _may_have_lost_workers(item: Item, seal: SealRecord) -> bool:
+def _may_have_lost_workers(item: Item, seal: SealRecord, seats_each: int) -> bool:
     """A round may seal before its workers are known to be dead, or while its seats wait for others."""
-    is_again = (item.lost_workers or item.is_excused) and _fleet_was_missing(seal)
+    is_again = (item.lost_workers or item.is_excused) and _fleet_was_missing(seal, seats_each)
     return bool(seal.silent or seal.unknown or is_again) and not _handlers_failed(seal)
 
 
-def _fleet_was_missing(seal: SealRecord) -> bool:
+def _fleet_was_missing(seal: SealRecord, seats_each: int) -> bool:
     """A lack of workers explains failed seats too, since a program that is ending may fail its tasks."""
     has_idle_seats = seal.status == "short" and bool(seal.unoffered or seal.waiting)
-    return seal.eligible < seal.floor or (has_idle_seats and not _handlers_failed(seal))
+    return seal.eligible * seats_each < seal.floor or (has_idle_seats and not _handlers_failed(seal))
+
+
+def _moved_too_late(seal: SealRecord) -> bool:
+    """Whether a partial round may have lacked only time for the seats that went to other workers.
+
+    A deadly input's neighbour looks so if it seals first, when nothing else shows that workers were lost.
+    """
+    running = seal.owed - seal.waiting - seal.unknown
+    is_cut_short = seal.status == "partial" and seal.closed_by == "deadline" and not seal.failed
+    return is_cut_short and seal.retried >= max(1, running)
 
 
 def _was_disrupted(seal: SealRecord) -> bool:

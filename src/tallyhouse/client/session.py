@@ -4,14 +4,18 @@ import asyncio
 from collections.abc import Generator, Sequence
 from typing import Any, Self, Unpack
 
+from msgspec import UNSET
+
 from tallyhouse.client.connection import Connection
 from tallyhouse.client.definition import Definition, make_spec, seconds_until
 from tallyhouse.client.job import Job
 from tallyhouse.client.judges import Named
 from tallyhouse.client.maps import leave_maps
+from tallyhouse.client.stowing import most_bytes
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
+from tallyhouse.model.disk_usage import DiskUsage
 from tallyhouse.model.job import JobInfo, check_name, encode_input
 from tallyhouse.model.teams import unqualified
 from tallyhouse.wire.api import (
@@ -25,9 +29,14 @@ from tallyhouse.wire.api import (
     OpenJob,
     ReadAudit,
     ReadCapacity,
+    ReadDiskUsage,
     ReadStatus,
+    ReplaceAfter,
+    SetCluster,
     SomeJobs,
     Status,
+    TeamMaxBytes,
+    change_view,
     read_all_jobs,
 )
 from tallyhouse.wire.calls import Call
@@ -37,20 +46,32 @@ RECOUNT_S = 0.1
 
 
 def connect(
-    profile: ProfileSource = None, *, node: str | None = None, timeout: float | None = TIMEOUT_S
+    profile: ProfileSource = None,
+    *,
+    node: str | None = None,
+    timeout: float | None = TIMEOUT_S,
+    store_above: int | None = None,
 ) -> "Client":
     """A client, to `await` or to use in `async with`.
 
     `node` talks to that node alone. A call is retried for `timeout` seconds, and then raises TimeoutError.
+
+    Inputs of over `store_above` bytes go through the store, though the log could take them. That is quicker
+    from about 700 kB, and is off since workers from before 0.9.0 cannot fetch them. Set it once none are
+    left. See journal/large-values-in-programs.md.
     """
-    return Client(load_profile(profile), node, timeout)
+    if store_above is not None and (type(store_above) is not int or store_above < 1):
+        raise Invalid(f"store_above must be a whole number of bytes, from 1, not {store_above!r}")
+    return Client(load_profile(profile), node, timeout, store_above)
 
 
 class Client:
     cluster: str  # the cluster's id, which is part of every digest
 
-    def __init__(self, profile: Profile, node: str | None, timeout: float | None) -> None:
-        self._settings = profile, node, timeout
+    def __init__(
+        self, profile: Profile, node: str | None, timeout: float | None, store_above: int | None
+    ) -> None:
+        self._settings = profile, node, timeout, store_above
         self._connection: Connection | None = None
 
     def __await__(self) -> Generator[Any, None, Self]:
@@ -92,16 +113,24 @@ class Client:
         """Create the job, or attach to it. Conflict if it has another definition; with none, only attach.
 
         `input`, `paused` and `start_at` (Unix time on this machine's clock) count only when it creates.
+        With `source`, a job or its name, it gets a round for each of that job's, and takes no other input.
         """
         check_name("a job's name", unqualified(name) if isinstance(name, str) else name)
         defines = definition or input is not None or paused or start_at is not None
         spec = make_spec(definition) if defines else None
         standing = None if input is None else encode_input(input)
+        is_stored = standing is not None and spec is not None and len(standing) > most_bytes(spec.fanout)
 
         def call() -> OpenJob:
             start_in = 0.0 if start_at is None else seconds_until(start_at)
             return OpenJob(
-                name=name, spec=spec, input=standing, start_in=start_in, paused=paused, seen=seen, note=note
+                name=name,
+                spec=spec,
+                input=None if is_stored else standing,
+                start_in=start_in,
+                paused=paused,
+                seen=seen,
+                note=note,
             )
 
         seen, note, deadline = UNSEEN, b"", self._connected.deadline(self._connected.timeout)
@@ -110,7 +139,10 @@ class Client:
         ):
             seen, note = (info, note) if isinstance(info, int) else (seen, info)
         job = Job(self._connected, info, Named().after(definition))
-        if seen != UNSEEN and start_at is not None and seconds_until(start_at):  # it has made the job
+        is_new, is_unused = seen != UNSEEN, not info.submitted and info.state != "closed"
+        if is_stored and standing and (is_new or is_unused):  # only a job that exists can have objects
+            await job._begin_with(standing, start_at, is_new)
+        elif is_new and start_at is not None and seconds_until(start_at):
             await job._change(start_at=await job._on_clock(start_at), is_first_start=True)
         return job
 
@@ -157,6 +189,17 @@ class Client:
         """Which token changed what, and when: the latest events, oldest first."""
         events: list[AuditEvent] = await self.call(ReadAudit(job=job, limit=limit), list[AuditEvent])
         return events
+
+    async def du(self) -> DiskUsage:
+        """History's bytes by job and team, its growth, and the days until a disk is full."""
+        usage: DiskUsage = await self.call(ReadDiskUsage(), DiskUsage)
+        return usage
+
+    async def set_cluster(
+        self, *, replace_after: ReplaceAfter = UNSET, team_max_bytes: TeamMaxBytes = UNSET
+    ) -> None:
+        """Change the cluster's settings, in seconds and bytes. None turns one off. Only an admin may."""
+        await change_view(self.call, SetCluster(replace_after=replace_after, team_max_bytes=team_max_bytes))
 
     async def call(self, call: Call, reply: Any) -> Any:
         """Any call of `tallyhouse.wire.api`, with the same retries, and its reply decoded as that type."""

@@ -2,20 +2,24 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from copy import copy
+from datetime import timedelta
 from types import EllipsisType
 from typing import Any, Self, Unpack
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
+from tallyhouse.blobs import Blob
 from tallyhouse.client import job as aio_job
 from tallyhouse.client import rounds as aio_rounds
 from tallyhouse.client import session
 from tallyhouse.client.background import Background
 from tallyhouse.client.definition import Definition, Settings
 from tallyhouse.client.items import Key, OnConflict
+from tallyhouse.client.keyed_rows import Rows, keyed
 from tallyhouse.client.mapping import Mapper
 from tallyhouse.client.seal import BaseSeal
 from tallyhouse.client.window import Keyed, Pair, Window, known_keys, pairs_of
@@ -23,12 +27,25 @@ from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
 from tallyhouse.model.contributors import Contributor
+from tallyhouse.model.disk_usage import DiskUsage
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.explaining.seats import Seat
+from tallyhouse.model.explaining.timeline import Timeline
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.notes import Meta
 from tallyhouse.model.seal import Detail, SealRecord
-from tallyhouse.wire.api import AUDIT_EVENTS, Capacity, Live, Status
+from tallyhouse.model.view import View
+from tallyhouse.transfers.blobs import Data
+from tallyhouse.wire.api import (
+    AUDIT_EVENTS,
+    Capacity,
+    Live,
+    ReplaceAfter,
+    Status,
+    TeamMaxBytes,
+    ViewChange,
+    change_view,
+)
 from tallyhouse.wire.calls import AskAgain, Call
 
 
@@ -37,12 +54,13 @@ def connect(
     *,
     node: str | None = None,
     timeout: float | None = session.TIMEOUT_S,
+    store_above: int | None = None,
 ) -> "Client":
     """A client, which threads may share.
 
     `node` talks to that node alone. A call is retried for `timeout` seconds, and then raises TimeoutError.
     """
-    return Client(session.connect(profile, node=node, timeout=timeout))
+    return Client(session.connect(profile, node=node, timeout=timeout, store_above=store_above))
 
 
 class Client:
@@ -108,6 +126,17 @@ class Client:
     def audit(self, *, job: str | None = None, limit: int = AUDIT_EVENTS) -> list[AuditEvent]:
         return self._loop.run(self._client.audit(job=job, limit=limit))
 
+    def du(self) -> DiskUsage:
+        return self._loop.run(self._client.du())
+
+    def set_cluster(
+        self, *, replace_after: ReplaceAfter = UNSET, team_max_bytes: TeamMaxBytes = UNSET
+    ) -> None:
+        self._loop.run(self._client.set_cluster(replace_after=replace_after, team_max_bytes=team_max_bytes))
+
+    def _change_view(self, change: ViewChange) -> View:
+        return self._loop.run(change_view(self._client.call, change))
+
     def call(self, call: Call, reply: Any) -> Any:
         return self._loop.run(self._client.call(call, reply))
 
@@ -139,12 +168,13 @@ class Job:
         submit = self._job.submit(
             input, key=key, after=after, retry=retry, replace=replace, version=version, meta=meta
         )
-        return Round(self._loop.run(submit), self._loop)
+        return Round(self._loop.run(submit), self._job, self._loop)
 
     def map(
         self,
-        inputs: Keyed,
+        inputs: Keyed | Rows,
         *,
+        key: str | None = None,
         ordered: bool = True,
         timeout: float | None = None,
         window: int | None = None,
@@ -155,6 +185,7 @@ class Job:
         meta: Meta | None = None,
     ) -> Iterator["Seal"]:
         """One version's seal for each (key, input). It reads `inputs` lazily, on this thread."""
+        inputs = keyed(inputs, key)
         taken = Window(window, ordered, on_conflict)
         mapper = self._job._mapper(self._keys_of(inputs), taken, retry, replace, version, timeout, meta)
 
@@ -185,8 +216,9 @@ class Job:
 
     def enqueue(
         self,
-        inputs: Keyed,
+        inputs: Keyed | Rows,
         *,
+        key: str | None = None,
         retry: AskAgain = True,
         replace: bool = False,
         version: str | None = None,
@@ -194,6 +226,7 @@ class Job:
         meta: Meta | None = None,
     ) -> int:
         """Give each (key, input) a round, as `map` would, and return their count. It waits for no seal."""
+        inputs = keyed(inputs, key)
         queue, maps = self._job._enqueuer(retry, replace, version, on_conflict, meta), self._job._maps
         self._loop.run(maps.after_those_left())
         with contextlib.closing(queue.steps(pairs_of(inputs), self._keys_of(inputs), maps.unsent)) as steps:
@@ -206,6 +239,10 @@ class Job:
 
     def _before_waiting(self) -> None:
         pass
+
+    def put(self, data: Data) -> Blob:
+        blob: Blob = self._job._blocking_blobs.put(data)
+        return blob
 
     def unsent(self) -> list[Pair]:
         return self._job._maps.take_unsent()
@@ -231,10 +268,11 @@ class Job:
 
     def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""
-        while records := self._loop.run(self._job._batch(after, follow, timeout)):
+        until, sealed_by = None if follow else self.info().sealed, ""
+        while records := self._loop.run(self._job._batch(after, sealed_by, until, timeout)):
             for record in records:
                 yield self._whole(record)
-            after = records[-1].round
+            after, sealed_by = records[-1].round, records[-1].cluster
 
     def _whole(self, record: SealRecord, patient: bool = False) -> "Seal":
         """Only a result that is stored apart takes a trip to the loop."""
@@ -254,6 +292,12 @@ class Job:
     def contributors(self, rounds: Iterable[int]) -> list[list[Contributor] | None]:
         return self._loop.run(self._job.contributors(list(rounds)))
 
+    def table(
+        self, seats: bool = False, *, after: int = 0, count: int | None = None, load: bool = False
+    ) -> Any:
+        """A `pyarrow.Table` with a row for each sealed round, or for each of their seats."""
+        return self._loop.run(self._job.table(seats, after=after, count=count, load=load))
+
     def info(self) -> JobInfo:
         return self._loop.run(self._job.info())
 
@@ -262,6 +306,9 @@ class Job:
 
     def update(self, **settings: Unpack[Settings]) -> None:
         self._loop.run(self._job.update(**settings))
+
+    def change_budget(self, changes: Mapping[str, float | None]) -> None:
+        self._loop.run(self._job.change_budget(changes))
 
     def pause(self) -> None:
         self._loop.run(self._job.pause())
@@ -272,6 +319,15 @@ class Job:
     def cancel(self, keys: Iterable[Key] | None = None, *, running: bool = False) -> None:
         keys = keys if keys is None or isinstance(keys, str | int) else list(keys)
         self._loop.run(self._job.cancel(keys, running=running))
+
+    def trim(
+        self,
+        *,
+        before: float | timedelta | None = None,
+        before_round: int | None = None,
+        dry_run: bool = False,
+    ) -> int:
+        return self._loop.run(self._job.trim(before=before, before_round=before_round, dry_run=dry_run))
 
     def close(self) -> None:
         self._loop.run(self._job.close())
@@ -304,26 +360,26 @@ class Run(Job):
 
 
 class Round:
-    def __init__(self, round: aio_rounds.Round, loop: Background) -> None:
+    def __init__(self, round: aio_rounds.Round, job: aio_job.Job, loop: Background) -> None:
         self.round, self.key = round.round, round.key
-        self._round, self._loop = round, loop
+        self._round, self._job, self._loop = round, job, loop
 
     def __repr__(self) -> str:
         return repr(self._round)
 
     def result(self, timeout: float | None = None, *, ordered: bool = True) -> "Seal":
         seal = self._loop.run(self._round.result(timeout, ordered=ordered))
-        return Seal(seal.record, self._round._job, self._loop)
+        return Seal(seal.record, self._job, self._loop)
 
 
 class Seal(BaseSeal):
     def __init__(self, record: SealRecord, job: aio_job.Job, loop: Background) -> None:
-        super().__init__(record, job.spec)
+        super().__init__(record, job.spec, job._blocking_blobs)
         self._job, self._loop = job, loop
 
     @property
     def _seal(self) -> aio_rounds.Seal:
-        return aio_rounds.Seal(self.record, self._job)
+        return aio_rounds.Seal(self.record, self._job.spec, self._job._details, self._blobs)
 
     def contributors(self) -> list[Contributor]:
         return self._loop.run(self._seal.contributors())
@@ -336,6 +392,9 @@ class Seal(BaseSeal):
 
     def seats(self) -> list[Seat]:
         return self._loop.run(self._seal.seats())
+
+    def timeline(self) -> Timeline:
+        return self._loop.run(self._seal.timeline())
 
     def rows(self) -> NDArray[np.void]:
         return self._loop.run(self._seal.rows())

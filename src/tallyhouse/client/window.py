@@ -7,19 +7,19 @@ to one of the two, so neither takes a lock.
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from numbers import Integral
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from tallyhouse import limits, values
 from tallyhouse.client.items import Item, Key, OnConflict
-from tallyhouse.client.versions import sample_of
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.job import check_name, encode_input
 from tallyhouse.model.question import hashes_of_input
 from tallyhouse.model.seal import SealRecord
 
 FIRST_SIZE = 16
+SAMPLE_KEYS = 1024
 MOST_QUEUED = 4096  # inputs that a window keeps waiting for slots
 MOST_QUEUED_BYTES = limits.JOB_INPUT_BYTES // 2  # so that they seldom have to wait on disk
 MOST_DONE = 250_000  # answers that wait for an earlier input's
@@ -27,6 +27,7 @@ MOST_BYTES = 4096 * limits.MIB  # of those, and of inputs, which are kept in cas
 
 _AT_HAND: tuple[type[Any], ...] = list, tuple, deque, type({}.items())
 
+T = TypeVar("T")
 Pair = tuple[Key, Any]
 Keyed = Mapping[str, Any] | Mapping[int, Any] | Iterable[Pair]
 
@@ -42,18 +43,25 @@ class Encoded(NamedTuple):
 def key_text(key: Key) -> str:
     text = key if isinstance(key, str | bool) or not isinstance(key, Integral) else str(int(key))
     check_name("a key", text)  # type: ignore[arg-type]
-    return text  # type: ignore[return-value]
+    return str.__str__(text)  # plain, though NumPy's or an enum's
 
 
 def item_of(pair: Pair, place: int = 0) -> Item:
     if not isinstance(pair, tuple | list) or len(pair) != 2:
-        raise Invalid(f"give a mapping or (key, input) pairs, not a {type(pair).__name__} alone")
+        cure = '; if each has its key, name that, as in key="id"' if isinstance(pair, Mapping) else ""
+        raise Invalid(f"give a mapping or (key, input) pairs, not a {type(pair).__name__} alone{cure}")
     key, data = key_text(pair[0]), pair[1].data if type(pair[1]) is Encoded else encode_input(pair[1])
     return Item(key, data, *hashes_of_input(data), place, pair[0])
 
 
 def pairs_of(inputs: Keyed) -> Iterable[Pair]:
     return inputs.items() if isinstance(inputs, Mapping) else inputs
+
+
+def sample_of(keys: Sequence[T]) -> list[T]:
+    """An even spread."""
+    count = min(len(keys), SAMPLE_KEYS)
+    return [keys[len(keys) * n // count] for n in range(count)]
 
 
 def known_keys(inputs: object) -> list[str]:
@@ -100,8 +108,8 @@ class Window:
 
     @property
     def unsent(self) -> list[Pair]:
-        """The inputs that got no round, or none that had workers. Those that were cancelled are left out."""
-        left = (item for item in self._raising + self.items if item.is_stranded or not item.is_answered)
+        """The inputs that got no round. Those that were cancelled are left out."""
+        left = (item for item in self._raising + self.items if not item.is_answered)
         return [(item.given_key, values.decode(item.input)) for item in left if not item.is_withdrawn]
 
     @property

@@ -7,18 +7,20 @@ import math
 import socket
 import ssl
 from collections.abc import Callable
-from time import monotonic
+from time import monotonic, time
 from typing import Any, NamedTuple
 
 from msgspec import Raw
 from msgspec.structs import replace
 
-from tallyhouse.catalog.commands import NoteTokens
+from tallyhouse.catalog.commands import NoteTokens, NoteUse
 from tallyhouse.cluster.tasks import Beats
+from tallyhouse.cluster.token_use import TokenUse
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.config.tokens import Token
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.errors import ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.formats.numbers import outdated
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.stalls import Stalls
@@ -76,6 +78,7 @@ class Mesh(Handler):
         self.links: dict[tuple[int, str], Link] = {}  # the open ones, by group and node
         self.obstacles: dict[str, str] = {}  # by node: what an operator must mend before a link can open
         self.stalls = Stalls()  # a gateway or a replica puts its core's here
+        self.token_use = TokenUse(config.used)
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
@@ -120,7 +123,7 @@ class Mesh(Handler):
                     probed = now
                     self._probe(awake, now)
                     self._follow_watcher()
-                    self._note_tokens()
+                    self._note_tokens(now)
         finally:
             for task in filter(None, [*self._dialers.values(), self._noting]):
                 task.cancel()
@@ -136,6 +139,9 @@ class Mesh(Handler):
                 self._noted = set()
             self.view = view
             self._redial()
+            for link in list(self.links.values()):
+                if cause := outdated(link.greeting.to, link.peer, view.formats):
+                    link.close(ProtocolError(cause))
             self.on_view(view)
 
     def revocations(self) -> dict[str, int]:
@@ -201,6 +207,10 @@ class Mesh(Handler):
             raise Unavailable(
                 f"node {self.config.name} reaches no leader of {what}{next(jams, '')}"
             ) from None
+
+    def accept(self, link: Link) -> None:
+        if cause := outdated(link.greeting.to, link.peer, self.view.formats):
+            raise ProtocolError(cause)
 
     def opened(self, link: Link) -> None:
         self.links[link.greeting.group, link.greeting.to] = link
@@ -285,17 +295,22 @@ class Mesh(Handler):
         if any(group == CATALOG for group, _ in self._dialers.keys() - self.links.keys()):
             self.learn(self.config.view())
 
-    def _note_tokens(self) -> None:
-        """After a forced recovery, the catalog may not list a token that works."""
-        is_free = self._noting is None or self._noting.done()
-        if epoch(self.view.version) and is_free and (tokens := self.config.accepted - self._noted):
-            self._noting = asyncio.create_task(self._send_tokens(tokens, self._noted))
+    def _note_tokens(self, now: float) -> None:
+        """Tells the catalog which are in use. After a forced recovery, it may not even list them."""
+        if self._noting is None or self._noting.done():
+            unlisted = self.config.accepted - self._noted if epoch(self.view.version) else set()
+            if (used := self.token_use.due(now)) or unlisted:
+                self._noting = asyncio.create_task(self._send_tokens(unlisted, self._noted, used))
 
-    async def _send_tokens(self, tokens: set[Token], noted: set[Token]) -> None:
-        infos = [TokenInfo(**token._asdict(), note="found in use after a recovery") for token in tokens]
+    async def _send_tokens(self, unlisted: set[Token], noted: set[Token], used: set[str]) -> None:
+        infos = [TokenInfo(**token._asdict(), note="found in use after a recovery") for token in unlisted]
         with contextlib.suppress(TallyhouseError):
-            await self.call(CATALOG, NoteTokens(tokens=infos))
-            noted |= tokens
+            if infos:
+                await self.call(CATALOG, NoteTokens(tokens=infos))
+                noted |= unlisted
+            if used:
+                await self.call(CATALOG, NoteUse(ids=sorted(used), time=time()))
+                self.token_use.note_reported(used)
 
     def _note_rest(self, group: int, is_resting: bool) -> None:
         if is_resting:

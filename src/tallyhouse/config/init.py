@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,11 +25,14 @@ from tallyhouse.config.node import (
 )
 from tallyhouse.config.private import ignore_folder, ignore_names
 from tallyhouse.config.profile import PROFILES, Profile, load_profile, write_profile
+from tallyhouse.config.store import make_folder, store_for
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.model.view import View, endpoint
+from tallyhouse.model.zones import Zones, choose, surplus
 
 CA_CERT, CA_KEY = "ca.pem", "ca.key"
 SHARED_NAMES = "names.txt"  # host names that every node's certificate has, such as a load balancer's
+FORMER_CLUSTERS = "former-clusters.txt"  # the ids of those whose credentials it has kept
 
 
 def cluster_files(nodes: Iterable[str]) -> list[str]:
@@ -46,41 +50,64 @@ def init_cluster(
     gateway_only: Collection[str] = (),
     replicas: int | None = None,
     may_grow: bool = False,
+    zones: Zones | None = None,
+    store: str = "",
+    heir_of: Path | None = None,
 ) -> None:
     """`nodes` maps names to HOST:PORT. Everything is checked before anything is written.
 
     A given number of `shards` stays as it is when nodes are added, unless it `may_grow`.
+    `heir_of` is the folder that this wrote for an earlier cluster, whose secret, CA and tokens are kept.
     """
-    root = Path(dir)
+    root, elder = Path(dir), heir_of and load_profile(heir_of / "admin.toml")
+    tls = (elder.tls() is not None or None) if elder and tls is None else tls
     check_layout(nodes)
-    groups = found_groups([name for name in nodes if name not in gateway_only], shards, replicas)
+    groups = found_groups([name for name in nodes if name not in gateway_only], shards, replicas, zones)
     settings = NodeSettings(
         name=groups[0][0],
         cluster=secrets.token_hex(8),
         gateways=_gateways(gateways),
         tls=uses_tls(tls, nodes.values()) or tls,
+        store=store,
         gateway_only=list(gateway_only),
         fixed_shards=shards is not None and not may_grow,
         groups=groups,
         nodes=dict(nodes),
+        zones=dict(zones or {}),
+        former_clusters=[*_former_clusters(heir_of), elder.cluster] if heir_of and elder else [],
     )
-    secret, ca = secrets.token_bytes(SECRET_BYTES), make_ca(settings.cluster)
+    if heir_of and elder:
+        secret, files = read_secret(heir_of), _heirlooms(heir_of, settings)
+        pairs = {name: _credentials(heir_of, elder, replace(settings, name=name)) for name in nodes}
+    else:
+        secret, ca = secrets.token_bytes(SECRET_BYTES), make_ca(settings.cluster)
+        files = {CA_CERT: ca.cert, CA_KEY: ca.key}
+        pairs = {name: (_signed(root, replace(settings, name=name), ca), ca.cert) for name in nodes}
     with _creating(root, cluster_files(nodes)):
+        make_folder(store_for(root / settings.name, store))
         write_file(root / SECRET_FILE, f"{secret.hex()}\n")
-        write_file(root / CA_CERT, ca.cert)
-        write_file(root / CA_KEY, ca.key)
-        for name in nodes:
-            own = replace(settings, name=name)
-            config = _write_node(root, own, secret, _signed(root, own, ca), ca.cert)
+        for name, text in files.items():
+            write_file(root / name, text)
+        for name, (pair, trusted) in pairs.items():
+            config = _write_node(root, replace(settings, name=name), secret, pair, trusted)
             for group, members in enumerate(groups):
                 if name in members:
                     config.allow_founding(group, members)
         shared = Profile(
-            cluster=settings.cluster, token="", force_tls=settings.tls, ca=ca.cert, nodes=dict(nodes)
+            cluster=settings.cluster, token="", force_tls=settings.tls, ca=trusted, nodes=dict(nodes)
         )
         for name, role in PROFILES.items():
             token = tokens.issue(secret, settings.cluster, role, name)
             write_profile(root / f"{name}.toml", replace(shared, token=token))
+
+
+def _heirlooms(old: Path, settings: NodeSettings) -> dict[str, str]:
+    files = {name: read_text(old / name) for name in (CA_CERT, CA_KEY, SHARED_NAMES) if (old / name).exists()}
+    return files | {FORMER_CLUSTERS: "".join(f"{each}\n" for each in settings.former_clusters)}
+
+
+def _former_clusters(root: Path) -> list[str]:
+    return read_text(root / FORMER_CLUSTERS).split() if (root / FORMER_CLUSTERS).exists() else []
 
 
 def init_node(
@@ -91,6 +118,7 @@ def init_node(
     *,
     gateways: int | None = None,
     gateway_only: bool = False,
+    zone: str = "",
 ) -> Path:
     """The folder of a node that joins the cluster made in `dir`. It founds nothing."""
     root = Path(dir)
@@ -113,6 +141,8 @@ def init_node(
             for group, members in enumerate(view.groups)
         ],
         nodes=nodes,
+        zones=view.zones | ({name: zone} if zone else {}),
+        former_clusters=_former_clusters(root),
     )
     secret, (pair, trusted) = read_secret(root), _credentials(root, admin, settings)
     with _creating(root, [name]):
@@ -146,8 +176,13 @@ def shared_names(root: Path) -> list[str]:
     return names
 
 
-def found_groups(names: list[str], shards: int | None, replicas: int | None = None) -> list[list[str]]:
-    """The catalog, then the shards, each starting one node further on so that the load is even."""
+def found_groups(
+    names: list[str], shards: int | None, replicas: int | None = None, zones: Zones | None = None
+) -> list[list[str]]:
+    """The catalog, then the shards, each starting one node further on so that the load is even.
+
+    If a zone would then have a majority, each shard takes the emptiest nodes that the zones allow.
+    """
     if len(names) in (0, 2):
         raise Invalid(f"a cluster needs 3 or more nodes that hold replicas, or 1 for tests; got {len(names)}")
     if shards is None:
@@ -156,8 +191,24 @@ def found_groups(names: list[str], shards: int | None, replicas: int | None = No
         raise Invalid(f"shards is {shards}; it must be from 1 to {MAX_SHARDS}")
     if replicas is not None and (replicas not in (3, 5) or replicas > len(names)):
         raise Invalid(f"replicas is {replicas}; it must be 3 or 5, and {len(names)} nodes hold replicas")
-    size = replicas or (5 if len(names) >= 5 else min(3, len(names)))
-    return [[names[(first + i) % len(names)] for i in range(size)] for first in [0, *range(shards)]]
+    zones = zones or {}
+    size = replicas or _default_replicas(names, zones)
+    turns = [names[first % len(names) :] + names[: first % len(names)] for first in range(shards)]
+    groups = [turn[:size] for turn in turns]
+    if any(surplus(group, zones) for group in groups):
+        held: Counter[str] = Counter()
+        for shard, turn in enumerate(turns):
+            groups[shard] = choose(sorted(turn, key=held.__getitem__), size, zones)
+            held.update(groups[shard])
+    return [list(groups[0]), *groups]
+
+
+def _default_replicas(names: list[str], zones: Zones) -> int:
+    """Five, unless only three can outlive a zone."""
+    if len(names) < 5:
+        return min(3, len(names))
+    is_safe = {size: not surplus(choose(names, size, zones), zones) for size in (3, 5)}
+    return 3 if is_safe[3] and not is_safe[5] else 5
 
 
 def _gateways(count: int | None) -> int | None:

@@ -16,9 +16,13 @@ from tallyhouse.config import tls, tokens
 from tallyhouse.config.addresses import check_address, check_node, uses_tls
 from tallyhouse.config.cores import usable_cores
 from tallyhouse.config.files import read_text, read_toml, write_file
+from tallyhouse.config.store import check_store, store_for
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid, Unavailable
+from tallyhouse.formats.numbers import NEWEST
+from tallyhouse.formats.older import as_of
 from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
+from tallyhouse.model.zones import check_zone
 
 SETTINGS_FILE = "node.toml"
 SECRET_FILE = "cluster.secret"
@@ -44,18 +48,26 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
     tls_ca: str = "ca.pem"
     tls_cert: str = "node.pem"
     tls_key: str = "node.key"
+    store: str = ""  # it wins over the view's, since a folder may be mounted elsewhere on each node
     gateway_only: list[str] = []
     fixed_shards: bool = False  # their number was asked for, so new nodes do not raise it
     groups: Annotated[list[list[str]], Meta(min_length=2, max_length=MAX_SHARDS + 1)]
     nodes: dict[str, str]
+    zones: dict[str, str] = {}  # by node
+    former_clusters: list[str] = []  # that it was restored from with their secret. It takes their tokens.
 
     def __post_init__(self) -> None:
         for name, address in self.nodes.items():
             check_node(name, address)
+        for name, zone in self.zones.items():
+            check_zone(name, zone)
         if self.listen is not None:
             check_address("listen", self.listen)
+        if self.store:
+            check_store(self.store)
         members = [name for group in self.groups for name in group]
-        for key, names in ("name", [self.name]), ("gateway_only", self.gateway_only), ("groups", members):
+        named = {"name": [self.name], "gateway_only": self.gateway_only, "groups": members}
+        for key, names in (*named.items(), ("zones", list(self.zones))):
             if unknown := set(names) - self.nodes.keys():
                 raise Invalid(f"{key} has {min(unknown)!r}, which is not under [nodes]")
 
@@ -72,6 +84,7 @@ class NodeConfig:
         self.marks = folder / (settings.marks or f"/dev/shm/tallyhouse-{self.cluster}-{self.name}")
         self.node_token = tokens.issue(secret, self.cluster, "node", f"node-{self.name}")
         self.accepted: set[Token] = set()  # the clients' and workers' tokens that this process has let in
+        self.used: set[str] = set()  # their ids, until the catalog has been told: see cluster/token_use.py
         self._claim = self.data / f"cluster-{self.cluster}"
         self._listen = settings.listen or settings.nodes[self.name]
         self._view_damage = ""  # as last logged
@@ -114,16 +127,21 @@ class NodeConfig:
                 log.warning("the saved view is damaged, and will be fetched from the catalog: %s", error)
             self._view_damage = str(error)
         settings = self.settings
-        nodes = {name: NodeInfo(at, name not in settings.gateway_only) for name, at in settings.nodes.items()}
+        nodes = {
+            name: NodeInfo(address, name not in settings.gateway_only, zone=settings.zones.get(name, ""))
+            for name, address in settings.nodes.items()
+        }
         shards = len(settings.groups) - 1 if settings.fixed_shards else None
-        return View(0, nodes, settings.groups, shards=shards)
+        return View(0, nodes, settings.groups, shards=shards, store=settings.store)
 
     def save_view(self, view: View) -> None:
-        write_file(self.data / "view.json", self._with_checksum(msgspec.json.encode(view)[:-1]))
+        fields = msgspec.json.encode(as_of(view, view.formats.shard or NEWEST))[:-1]
+        write_file(self.data / "view.json", self._with_checksum(fields))
 
     def require_checksum(self) -> None:
         """From now on, a view with none was put here from somewhere else."""
         write_file(self._claim, "")
+        self.logged_revocations.unlink(missing_ok=True)
 
     def save_on_trial(self, view: View) -> None:
         self._claim.unlink(missing_ok=True)
@@ -133,6 +151,10 @@ class NodeConfig:
     def requires_checksum(self) -> bool:
         """Until it does, the saved view is on trial: see node/old_view.py."""
         return self._claim.exists()
+
+    @property
+    def logged_revocations(self) -> Path:
+        return self.data / "revoked.json"
 
     def _read_view(self) -> View:
         data = (self.data / "view.json").read_bytes()
@@ -147,6 +169,21 @@ class NodeConfig:
         """Ends a JSON object. Another cluster's file fails the checksum too."""
         checksum = hashlib.sha256(self.cluster.encode() + fields).hexdigest()[:16]
         return b'%s,"checksum":"%s"}' % (fields, checksum.encode())
+
+    def store(self, view: View) -> str:
+        """A URL, a folder's whole path, or "" for none."""
+        return store_for(self.folder, self.settings.store or view.store)
+
+    @property
+    def store_alarm(self) -> Path:
+        """It says why the store is out of this node's reach, or is empty."""
+        return self.data / "store-alarm"
+
+    def read_store_alarm(self) -> str:
+        try:
+            return self.store_alarm.read_text()
+        except OSError:
+            return ""
 
     def log(self, group: int) -> Path:
         return self.data / f"group-{group}"
@@ -171,23 +208,33 @@ class NodeConfig:
         """Write the one-use file that lets this node's replica start that group from nothing."""
         write_file(self.founding(group), "".join(f"{name}\n" for name in members))
 
-    def authorize(self, token: str, view: View, *roles: str) -> Token:
+    def authorize(self, token: str, view: View, *roles: str, to_recover: bool = False) -> Token:
         """The token's claims, if it may act as one of the roles. With none named, any role will do."""
-        claims = tokens.verify(self.secret, self.cluster, token)
-        if claims.role != "node":
-            self._check_trial_is_over(view)
+        claims = tokens.verify(
+            self.secret, tokens.issuer(token, self.cluster, self.settings.former_clusters), token
+        )
+        if claims.role != "node" and self._is_on_trial(view):
+            tokens.permit(claims, [*self._logged_revocations(claims, to_recover), *view.revoked], *roles)
+            return claims
         tokens.permit(claims, view.revoked, *roles)
         if claims.role != "node":
             self.accepted.add(claims)
+            self.used.add(claims.id)
         return claims
 
-    def _check_trial_is_over(self, view: View) -> None:
+    def _is_on_trial(self, view: View) -> bool:
         """Another cluster's view would have the wrong revocations."""
-        if not self.accepted and view.version and not self.requires_checksum:
+        return not self.accepted and bool(view.version) and not self.requires_checksum
+
+    def _logged_revocations(self, claims: Token, to_recover: bool) -> list[str]:
+        """Only an admin's recovery may go by those, and only on an operator's word: see node/old_view.py."""
+        if not (to_recover and claims.role == "admin" and self.logged_revocations.exists()):
             raise Unavailable(
                 f"node {self.name} serves no client until the catalog's leader confirms the view that an "
-                "earlier release saved; start the other nodes, or if most are lost, use `serve --trust-view`"
+                "earlier release saved; start the other nodes, or if most are lost, use `serve --trust-view` "
+                "on a node of the catalog, and then `recover`"
             )
+        return msgspec.json.decode(self.logged_revocations.read_bytes(), type=list[str])
 
     def server_tls(self) -> ssl.SSLContext | None:
         return self._server.current() if self._server else None

@@ -3,7 +3,7 @@
 import hmac
 import re
 import secrets
-from collections.abc import Container
+from collections.abc import Collection, Container
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -79,6 +79,12 @@ def _check_scope(role: str, team: str, max_priority: int | None) -> None:
         raise Invalid(f"the highest priority must be from -{PRIORITY:,} to {PRIORITY:,}, not {max_priority}")
 
 
+def issuer(text: str, cluster: str, former: Collection[str]) -> str:
+    """The cluster to verify it for. A former cluster's nodes stay out, as their logs are not ours."""
+    match = _TOKEN.fullmatch(text) if former else None
+    return match["cluster"] if match and match["cluster"] in former and match["role"] != "node" else cluster
+
+
 @lru_cache(maxsize=1024)  # a whole fleet shares one token; refusals are not cached
 def verify(secret: bytes, cluster: str, text: str) -> Token:
     """The claims of a token that this cluster issued."""
@@ -100,6 +106,12 @@ def team_of(text: str) -> str:
     return (match and match["team"]) or ""
 
 
+def id_of(text: str) -> str:
+    """For a token that has been verified."""
+    match = _TOKEN.fullmatch(text)
+    return match["id"] if match else ""
+
+
 def permit(token: Token, revoked: Container[str], *roles: str) -> None:
     """Refuse a token that is revoked, or that may act as none of the roles given."""
     check_unrevoked(token.id, revoked)
@@ -111,7 +123,7 @@ def permit(token: Token, revoked: Container[str], *roles: str) -> None:
 
 def check_unrevoked(id: str, revoked: Container[str]) -> None:
     if id in revoked:
-        raise Unauthorized(f"the token {id} has been revoked")
+        raise Unauthorized(f"the token {id} has been revoked, or has expired")
 
 
 def _sign(secret: bytes, claims: str) -> str:

@@ -11,15 +11,15 @@ The rules:
 3. **Seats.** A membership gives each node's name a seat, which is vacant or held by one identity. A quorum is
    more than half of all the seats, vacant ones included, and only a seat's holder counts toward it. Every
    replica answers votes and appends by Raft's usual rules; the candidate or leader decides whose answers
-   count.
+   count. A follower may count an entry's holders too, by the same rule: see holders.py.
 4. **Changes.** A leader adds, removes, vacates or fills one seat at a time. It does so only after the last
    change and an entry of its own term have committed. A membership is in force as soon as it is in the log.
    On hearing a new identity, the leader vacates the old one's seat, and fills it when the new one has caught
    up.
 5. **Two ways to win.** A seated candidate wins with a quorum. Any candidate also wins if **every name** in
    its membership grants its vote, seated or not, and fewer than half of them are *lost*. Each vote must come
-   from the identity that granted the trial just before: the *roll*. A replica is lost from when it finds its
-   disk empty, damaged or behind its mark until it has caught up.
+   from the identity that granted the pre-vote just before: the *roll*. A replica is lost from when it finds
+   its disk empty, damaged or behind its mark until it has caught up.
 6. **The fence.** The first entry of a leader that won by every name is a *unanimous* membership of the
    identities that voted. While that is in force, a quorum is all of its seats, for commits and for elections.
    Once it has committed, the leader logs the same seats with the usual quorum.
@@ -30,10 +30,10 @@ The rules:
    earlier one. The epoch is also at least the seconds since 2026 by the operator's clock, so it outranks
    recoveries that this disk never heard of. Replicas take epochs in turn, in the order of the group's list of
    nodes, so that two sides choose different ones. That can put one 5 s ahead of the clock, so `recover` first
-   looks for 6 s. The replicas that granted its trial are its membership. Any answer, or a request from a
+   looks for 6 s. The replicas that granted its pre-vote are its membership. Any answer, or a request from a
    better log, shows that a replica is not gone. A candidate whose log is of an earlier epoch than its term
    cannot win with a quorum, but only by every name or by force. While replicas are being moved, a log may
-   not seat those that hold a better one. So the order names *witnesses*, which must grant the trial too.
+   not seat those that hold a better one. So the order names *witnesses*, which must grant the pre-vote too.
 
 Why this is safe:
 

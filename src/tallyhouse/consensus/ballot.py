@@ -33,7 +33,7 @@ class Ballot:
         self._forced = forced
         self.votes = {me: own}
         self.backers: set[str] = set()  # those with no seat that have granted it
-        self.roll: dict[str, int] = {}  # the identities that granted the trial before it
+        self.roll: dict[str, int] = {}  # the identities that granted the pre-vote before it
         self._me = me
         self._own = own
 
@@ -48,6 +48,12 @@ class Ballot:
     def granted(self) -> dict[str, int]:
         return {node: vote.identity for node, vote in self.votes.items() if vote.granted}
 
+    @property
+    def is_refused(self) -> bool:
+        """Whether all whom it counted on have answered, and one has refused."""
+        awaited = self.roll or self.membership.seats
+        return awaited.keys() <= self.votes.keys() and not awaited.keys() <= self.granted.keys()
+
     def winner(self, patient: bool) -> Membership | None:
         """The membership that the candidate may lead, once it has won.
 
@@ -58,7 +64,7 @@ class Ballot:
         if quorum and membership.holds(self._me, granted[self._me]):
             return membership
         # An identity newer than the ballot may stand for a disk lost since, after it confirmed something.
-        everyone = granted.keys() == membership.seats.keys() and (self._own.trial or granted == self.roll)
+        everyone = granted.keys() == membership.seats.keys() and (self._own.pre_vote or granted == self.roll)
         if everyone and (self._forced or not (self._too_many_lost() or (quorum and patient))):
             return Membership(granted, unanimous=True)
         return None

@@ -3,9 +3,11 @@
 import math
 
 from tallyhouse.consensus.ballot import epoch
+from tallyhouse.consensus.holders import Holders
+from tallyhouse.consensus.latency import Latency
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
-from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Position
+from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Holds, Position
 from tallyhouse.consensus.transfer import Incoming
 from tallyhouse.consensus.witnesses import Audit
 
@@ -27,6 +29,8 @@ class Follower:
         self.may_wait = False  # to sync: see reserves.py
         self.incoming: Incoming | None = None
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
+        self.holders = Holders(term, log)
+        self._tell: tuple[str, ...] = ()
         self._term = term
         self._log = log
         self._machine, self._audit = machine, audit
@@ -35,7 +39,7 @@ class Follower:
         self._reported = 0
         self._goal = math.inf  # the leader's commit, when it was first known to be the current leader
         self._aim: tuple[int, float] | None = None  # a commit of the leader's to apply, and when it was heard
-        self._sent_at = -math.inf
+        self._sent_at = self._came_at = -math.inf  # of the last Append, on the leader's clock and on ours
         self._reply_due = False
         self._rewind_to: int | None = None
 
@@ -58,6 +62,7 @@ class Follower:
         if message.contact_age < uptime_s:
             self._goal = min(self._goal, message.commit)
         self._sent_at, self.slack_s, self.starved_s = message.sent_at, message.slack_s, message.starved_s
+        self._came_at, self._tell = self.heard_at, message.tell
         self._rewind_to, self.may_wait = None, message.may_wait
         self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:
@@ -77,8 +82,20 @@ class Follower:
             self._rewind_to = log.last if message.prev_index > log.last else log.commit
             self._reply_due = True
 
-    def witness(self, now: float) -> bool:
+    def news(self, me: str, identity: int) -> list[tuple[str, Holds]]:
+        """For the other followers, if it has synced more since its last reply."""
+        if not self._tell or self._match <= self._reported:
+            return []
+        return [(node, Holds(self._term, identity, self._match)) for node in self._tell if node != me]
+
+    def witness(self, me: str, identity: int, now: float) -> bool:
         """Applies what the leader waits to hear of, and heeds the majority. Returns whether it did either."""
+        log = self._log
+        if (
+            self._match > log.commit
+            and (commit := self.holders.committed(me, identity, self._match)) > log.commit
+        ):
+            log.commit, self.owes_digest = commit, True
         machine, has_applied = self._machine, self.owes_digest and self._machine.backlog > 0
         if has_applied:
             machine.apply(now)
@@ -95,7 +112,7 @@ class Follower:
 
     def chunk(self, message: Chunk) -> ChunkReceived | None:
         position = message.position
-        is_needed = self.diverged or 0 < self._machine.astray_at <= position.index
+        is_needed = self.diverged or 0 < self._machine.corrupt_at <= position.index
         if not is_needed and self._log.has(position.index, position.term):
             self._verify(position.index)
             return None
@@ -115,7 +132,7 @@ class Follower:
     def _verify(self, index: int) -> None:
         self._verified = max(self._verified, index)
         coming = self.incoming.position.index if self.incoming else math.inf
-        if coming <= self._verified and not 0 < self._machine.astray_at <= coming:
+        if coming <= self._verified and not 0 < self._machine.corrupt_at <= coming:
             self.incoming = None
         self.unfinished = self.incoming
 
@@ -127,14 +144,16 @@ class Follower:
     def _match(self) -> int:
         return 0 if self.diverged else min(self._verified, self._log.synced)
 
-    def reply(self, identity: int, fit: bool, cramped: int, is_jammed: bool) -> Appended:
+    def reply(
+        self, identity: int, fit: bool, shortage: int, is_jammed: bool, latency: Latency, now: float
+    ) -> Appended:
         match = self._match
         rewind_to, self._rewind_to = self._rewind_to, None
         self._reported, self._reply_due = match, False
         machine = self._machine
         is_of_this_log = machine.applied <= self._verified
         digest = machine.digest() if is_of_this_log else None
-        state = machine.astray_at, machine.applied, digest, self._audit.bears_out(digest)
+        state = machine.corrupt_at, machine.applied, digest, self._audit.bears_out(digest)
         return Appended(
             self._term,
             identity,
@@ -143,9 +162,12 @@ class Follower:
             fit,
             rewind_to,
             self.diverged,
-            cramped,
+            shortage,
             is_jammed,
             *state,
+            now - self._came_at,
+            latency.own_sync_s,
+            latency.slowest_sync_s,
         )
 
     def _extend(self, message: Append) -> None:

@@ -12,7 +12,7 @@ from tallyhouse.consensus.tuning import Tuning
 REST_TIMES = 3  # as long as a snapshot took, in which the log may grow
 RESTING_INTERVALS = 8  # to so many
 ADVICE = "See 'Replicas that differ' in docs/recovery.md"
-ASTRAY_ADVICE = f"it answers nothing until it has a peer's state. {ADVICE}"
+CORRUPT_ADVICE = f"it answers nothing until it has a peer's state. {ADVICE}"
 
 
 class Machine:
@@ -25,8 +25,8 @@ class Machine:
         self.snapshot_wanted = False
         self.saving = False
         self.error = ""
-        self.astray_at = 0  # the entry that the service could not take, or after which it differed,
-        self.astray_alarm = ""  # and why
+        self.corrupt_at = 0  # the entry that the service could not take, or after which it differed,
+        self.corrupt_alarm = ""  # and why
         self.is_held_back = False  # by its owner, from serving as leader
         self.is_witness = True  # its state has a say in which is the majority's
         self.settled_at = -math.inf  # until then a routine snapshot may wait
@@ -40,27 +40,27 @@ class Machine:
 
     @property
     def backlog(self) -> int:
-        return 0 if self.astray_at else self._log.commit - self.applied
+        return 0 if self.corrupt_at else self._log.commit - self.applied
 
     @property
     def may_serve(self) -> bool:
-        return not (self.astray_at or self.is_held_back)
+        return not (self.corrupt_at or self.is_held_back)
 
     def digest(self) -> int | None:
-        return self.service.digest() if self.is_witness and not self.astray_at else None
+        return self.service.digest() if self.is_witness and not self.corrupt_at else None
 
     def uncompared(self) -> int:
         """`fed_index`, if the state there has yet to be compared with a quorum's. Otherwise 0."""
         return 0 if self.digest() in (None, self.agreed) else self.fed_index
 
     def overrule(self, whose: str) -> None:
-        self._go_astray(error := AstrayError(f"its state differs from {whose}"))
-        self.astray_at = self.applied  # an idle group may log no next entry
+        self._mark_corrupt(error := AstrayError(f"its state differs from {whose}"))
+        self.corrupt_at = self.applied  # an idle group may log no next entry
         self.service.overrule(error)
 
-    def _go_astray(self, error: AstrayError) -> None:
-        self.astray_at = self.applied + 1
-        self.astray_alarm = f"it cannot apply entry {self.astray_at}: {error}; {ASTRAY_ADVICE}"
+    def _mark_corrupt(self, error: AstrayError) -> None:
+        self.corrupt_at = self.applied + 1
+        self.corrupt_alarm = f"it cannot apply entry {self.corrupt_at}: {error}; {CORRUPT_ADVICE}"
 
     def hold_back(self, is_held_back: bool) -> None:
         """The owner is choosing among the replicas' states, and may choose a minority's."""
@@ -79,7 +79,7 @@ class Machine:
                     self.service.apply(entry.data, now)
                 except AstrayError as error:
                     self.applied -= 1
-                    self._go_astray(error)
+                    self._mark_corrupt(error)
                     break
                 self.fed_index, self.fed_term = self.applied, entry.term
         self._log.evict(self.applied, self._tuning.memory_bytes)
@@ -88,14 +88,14 @@ class Machine:
         self.service.restore(snapshot.data, now)
         self.applied = self.fed_index = self.snapshot_index = snapshot.position.index
         self.is_witness, self._saved_work = True, self.service.work()
-        self.fed_term, self.astray_at, self.astray_alarm = snapshot.position.term, 0, ""
+        self.fed_term, self.corrupt_at, self.corrupt_alarm = snapshot.position.term, 0, ""
 
     def is_mended_by(self, index: int) -> bool:
-        """Whether it is astray, and a snapshot at this index would end that."""
-        return 0 < self.astray_at <= index
+        """Whether it is corrupt, and a snapshot at this index would end that."""
+        return 0 < self.corrupt_at <= index
 
     def installing(self, incoming: Incoming) -> Save:
-        """What a state that is astray has stored is set aside first, or a restart would trust it."""
+        """What a state that is corrupt has stored is set aside first, or a restart would trust it."""
         mends = self.is_mended_by(incoming.position.index)
 
         def produce() -> bytes:
@@ -118,7 +118,7 @@ class Machine:
             (self.service.work() - self._saved_work) / (self._interval_work * stretch),
         )
         due = purge or self.snapshot_wanted or intervals >= (2 if now < self.settled_at else 1)
-        if not due or self.astray_at or not self.may_save(now):
+        if not due or self.corrupt_at or not self.may_save(now):
             return None
         self._saving_since, self._saved_work = now, self.service.work()
         return Save(self._log.position(self.applied), self.service.snapshot(), purge)

@@ -6,7 +6,7 @@ A member holds a `Leader` or a `Follower` for the current term, and `Election` r
 - A replica whose disk is not proven to be current takes a new **identity** before it sends anything.
 - A **seat** here is a node's place in the membership, and has nothing to do with a round's seats. Only the
   identity that holds a seat counts toward a quorum.
-- A **trial** is Raft's pre-vote. It changes no term.
+- A **pre-vote** changes no term.
 - No message leaves while a change of term, vote or identity has yet to be synced (`_take_output`).
 """
 
@@ -18,6 +18,7 @@ from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Job, Load, Output, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
+from tallyhouse.consensus.latency import Latency
 from tallyhouse.consensus.leader import CAUGHT_UP_ENTRIES, Leader
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
@@ -29,6 +30,7 @@ from tallyhouse.consensus.messages import (
     ChunkReceived,
     Entry,
     Force,
+    Holds,
     Message,
     Order,
     Position,
@@ -75,11 +77,14 @@ class Member:
         self.set_nodes(nodes)
         self._output = Output()
         self._log = Log(stored.snapshot.position if stored.snapshot else Position())
-        self._writer = Writer(stored.state, self._log, tuning)
+        self.latency = Latency(tuning)
+        self._writer = Writer(stored.state, self._log, self.latency, tuning)
         self._machine = Machine(service, self._log, tuning, random)
         self._audit, self.uncompared = Audit(self._machine, self._log), self._machine.uncompared
         self._purge = Purge(self._log, self._writer, tuning, random)
-        self._election = Election(self._placement, self._log, self._writer, self._output, tuning, random, now)
+        self._election = Election(
+            self._placement, self._log, self._writer, self._output, self.latency, tuning, random, now
+        )
         self._leader: Leader | None = None
         self._follower: Follower | None = None
         self._unfinished: Incoming | None = None
@@ -114,15 +119,20 @@ class Member:
                 self._has_traffic = True
                 self._from_leader(node, message, now)
                 return
+        if isinstance(message, Holds):
+            if self._follower and message.term == self._term:
+                self._has_traffic = True
+                self._follower.holders.hear(node, message)
+            return
         self._is_stirred |= not isinstance(message, Appended) or message.rewind_to is not None
-        trial = isinstance(message, VoteRequest) and message.trial
-        if message.term > self._term and not trial and not isinstance(message, Force):
+        pre_vote = isinstance(message, VoteRequest) and message.pre_vote
+        if message.term > self._term and not pre_vote and not isinstance(message, Force):
             self._writer.change(term=message.term, vote=0)
             self._abandon_term(now)
         if isinstance(message, VoteRequest):
             self._election.answer(node, message, self._has_leader(now), now)
         elif isinstance(message, Vote):
-            self._election.count(node, message)
+            self._election.count(node, message, now)
         elif isinstance(message, Force):
             self._force(message.order, now, first_hand=False)
         elif isinstance(message, Appended | ChunkReceived):
@@ -133,7 +143,7 @@ class Member:
             self._output.sends.append((node, Appended(self._term, self._identity, 0, -math.inf, fit=False)))
 
     def disconnected(self, node: str, now: float) -> None:
-        """A reset is a hint only: the others still refuse a trial while they hear the leader."""
+        """A reset is a hint only: the others still refuse a pre-vote while they hear the leader."""
         if self._follower and self._follower.leader == node:
             self._follower.heard_at = self._follower.overdue_at = -math.inf
             self._is_stirred = True
@@ -163,8 +173,8 @@ class Member:
             raise ValueError("a group needs at least one node")
         self._placement.nodes = list(nodes)
 
-    def set_cramped(self, cramped: int) -> None:
-        self._placement.cramped = cramped
+    def set_shortage(self, shortage: int) -> None:
+        self._placement.shortage = shortage
 
     def set_slowness(self, slowness: Mapping[str, float]) -> None:
         self._placement.slowness = slowness
@@ -197,7 +207,8 @@ class Member:
         if self.stalls.look(now):
             (self._leader or self._election).excuse_stall(now)
         self._share_patience()
-        self._is_stirred |= self._follower is not None and self._follower.witness(now)
+        if self._follower:
+            self._is_stirred |= self._follower.witness(self._placement.me, self._identity, now)
         is_routine = self._has_traffic and not self._is_stirred and now < self._reviewed_at + REVIEW_S
         self._is_stirred = self._has_traffic = False
         if is_routine := is_routine and self._hears_leader(now):
@@ -238,7 +249,7 @@ class Member:
         self._start_jobs(now)
 
     def status(self, now: float) -> MemberStatus:
-        role: Role = "candidate" if self._election.trial or self._election.ballot else "follower"
+        role: Role = "candidate" if self._election.pre_vote or self._election.ballot else "follower"
         leader = self._follower.leader if self._follower and role == "follower" else None
         if self._leader:
             role, leader = "leader", self._placement.me
@@ -253,9 +264,11 @@ class Member:
             commit=self._log.commit,
             applied=self._machine.applied,
             waiting=self._waiting(leader, now),
-            alarm=self._writer.alarm(now) or self._machine.astray_alarm or self._machine.error or damage,
+            alarm=self._writer.alarm(now) or self._machine.corrupt_alarm or self._machine.error or damage,
             contact_age=now - self._contact_at,
             is_jammed=bool(self._writer.error),
+            sync_s=self.latency.own_sync_s,
+            round_trip_s=self.latency.trip_s,
         )
 
     def overdue_leader(self, now: float) -> str | None:
@@ -269,9 +282,14 @@ class Member:
         """Whose failed writes keep it from committing, or from being elected. Empty if nobody's do."""
         me, error = self._placement.me, self._writer.error
         if not self._leader:
-            return error and f"node {me} {error}; check its disk"
+            cure = "" if "; check" in error else "; check its disk"
+            return error and f"node {me} {error}{cure}"
         nodes = self._leader.jammed(bool(error), now)
-        return f"the log cannot be written on {' or '.join(nodes)}; check the disk space" if nodes else ""
+        return (
+            f"the log cannot be written on {' or '.join(nodes)}; check the disk space, and /dev/shm"
+            if nodes
+            else ""
+        )
 
     @property
     def is_waiting(self) -> bool:
@@ -336,7 +354,7 @@ class Member:
             return self._election.obstacle or "waiting for an election"
         if self._writer.error:
             return self._writer.error
-        if self._machine.astray_at:
+        if self._machine.corrupt_at:
             return "waiting for the state of a replica that can apply the log"
         if self._leader and self._machine.is_held_back:
             return "comparing its state with the other replicas' after an upgrade; start any that is down"
@@ -346,7 +364,7 @@ class Member:
 
     def _force(self, order: Order, now: float, first_hand: bool) -> None:
         if not self._has_leader(now) and self._term <= order.term:
-            self._election.consent.give(order, now, first_hand)
+            self._election.force(order, now, first_hand)
 
     def _abandon_term(self, now: float) -> None:
         fell_silent = self._follower and self._tuning.loyalty_s < now - self._follower.heard_at < math.inf
@@ -359,7 +377,7 @@ class Member:
             self._election.postpone(None, now)
             if leader.serving:
                 self._machine.service.follow(now)
-        self._election.trial = self._election.ballot = None
+        self._election.pre_vote = self._election.ballot = None
 
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
         follower = self._follower = self._follower or Follower(
@@ -369,6 +387,7 @@ class Member:
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
         if isinstance(message, Append):
             self._contact_at = max(self._contact_at, now - message.contact_age)
+            self.latency.trip_s, self.latency.sync_s = message.trip_s, message.sync_s
             follower.append(message, now - self._started_at)
             if now < follower.entries_at + self._tuning.paced_overdue_s:
                 follower.overdue_at = now + self._tuning.paced_overdue_s
@@ -396,7 +415,9 @@ class Member:
         if (follower := self._follower) and follower.owes_reply:
             writer, is_near = self._writer, self._machine.backlog <= CAUGHT_UP_ENTRIES
             fit = is_near and self._may_lead(now) and self._machine.may_serve and not writer.state.lost
-            reply = follower.reply(self._identity, fit, self._placement.cramped, bool(writer.error))
+            self._output.sends += follower.news(self._placement.me, self._identity)
+            shortage = self._placement.shortage
+            reply = follower.reply(self._identity, fit, shortage, bool(writer.error), self.latency, now)
             self._output.sends.append((follower.leader, reply))
 
     def _follow(self, now: float) -> None:
@@ -412,9 +433,10 @@ class Member:
             self._follower, self._machine.settled_at = None, now + self._tuning.settle_s
         if won:
             self._unfinished = None
+            self.latency.trip_s = self._election.trip_s
             self._election.postpone(self._placement.me, now)
-            parts = self._placement, self._log, self._machine, self._audit, self._output, self._tuning
-            self._leader = Leader(self._term, won, *parts, now)
+            parts = self._placement, self._log, self._machine, self._audit, self._output, self.latency
+            self._leader = Leader(self._term, won, *parts, self._tuning, now)
 
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""

@@ -40,6 +40,9 @@ class Append(_Message, frozen=True, tag="raft.append"):
     wants_digest: bool = False  # the follower should apply at once, and reply: see witnesses.py
     agreed: int | None = None  # a majority's digest at `commit`
     wants_audit: bool = False  # the follower should check its state against its disk
+    trip_s: float = 0.0  # as in Latency, or this follower's own if that is longer
+    sync_s: float = 0.0  # as in Latency
+    tell: tuple[str, ...] = ()  # the followers that it should tell what it has synced: see holders.py
 
 
 class Appended(_Message, frozen=True, tag="raft.appended"):
@@ -49,12 +52,23 @@ class Appended(_Message, frozen=True, tag="raft.appended"):
     fit: bool  # able and willing to lead
     rewind_to: int | None = None  # the Append did not fit: try after this index
     diverged: bool = False  # a forced recovery dropped entries that it has applied
-    cramped: int = 0  # see Placement
+    shortage: int = msgspec.field(default=0, name="cramped")  # see Placement
     is_jammed: bool = False  # its last write failed
-    astray_at: int = 0  # an entry that its state cannot take, so that it needs a snapshot from there on
+    # An entry that its state cannot take, so that it needs a snapshot from there on.
+    corrupt_at: int = msgspec.field(default=0, name="astray_at")
     applied: int = 0
     digest: int | None = None  # of its state there
     is_audited: bool = False  # its own disk gives that state
+    held_s: float = 0.0  # since the Append of `sent_at` came
+    sync_s: float = 0.0  # that its writes take,
+    slowest_sync_s: float = 0.0  # and the slowest of the last few
+
+
+class Holds(_Message, frozen=True, tag="raft.holds"):
+    """To a follower, from its leader or another follower: see holders.py."""
+
+    identity: int
+    match: int  # as in Appended
 
 
 class Chunk(_Message, frozen=True, tag="raft.chunk"):
@@ -77,21 +91,26 @@ class ChunkReceived(_Message, frozen=True, tag="raft.chunk_received"):
 
 
 class VoteRequest(_Message, frozen=True, tag="raft.vote_request"):
-    """A trial (a pre-vote) asks about the term after the sender's, and changes nothing."""
+    """A pre-vote asks about the term after the sender's, and changes nothing."""
 
     identity: int
-    trial: bool
+    pre_vote: bool = msgspec.field(name="trial")
     last_index: int
     last_term: int
+    sent_at: float = 0.0  # on the candidate's clock
+    trip_s: float = 0.0  # the longest that it knows of
+    sync_s: float = 0.0  # that its writes take
 
 
 class Vote(_Message, frozen=True, tag="raft.vote"):
     identity: int
-    trial: bool
+    pre_vote: bool = msgspec.field(name="trial")
     request_term: int
     candidate: int  # the identity that asked: after a rollback, its node may stand in that term again
     granted: bool
     lost: bool  # its disk was visibly old, empty or damaged, and has not caught up
+    asked_at: float = 0.0  # the request's `sent_at`, plus any time for which it was put off
+    sync_s: float = 0.0  # that its writes take
 
 
 class TakeOver(_Message, frozen=True, tag="raft.take_over"):
@@ -113,4 +132,4 @@ class Force(_Message, frozen=True, tag="raft.force"):
     order: Order
 
 
-Message = Append | Appended | Chunk | ChunkReceived | VoteRequest | Vote | TakeOver | Force
+Message = Append | Appended | Holds | Chunk | ChunkReceived | VoteRequest | Vote | TakeOver | Force

@@ -12,7 +12,7 @@ class Placement:
     group: int
     nodes: list[str]
     retiring: bool = False  # this process is about to stop
-    cramped: int = 0  # above 0 while it is short of something, and then it leads only if none is less so
+    shortage: int = 0  # above 0 while it is short of something, and then it leads only if none is less so
     slowness: Mapping[str, float] = field(default_factory=dict)  # of the nodes that the cluster finds slow
 
     @property

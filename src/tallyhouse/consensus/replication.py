@@ -1,9 +1,11 @@
 """A leader's copying of its log to the other replicas, seated or not."""
 
 import math
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 
 from tallyhouse.consensus.disk import Load, Output, Read, Result, Snapshot
+from tallyhouse.consensus.latency import TRIPS, Latency
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.membership import VACANT
@@ -21,11 +23,11 @@ class Peer:
     match: int = 0
     fit: bool = False
     diverged: bool = False
-    astray_at: int = 0
+    corrupt_at: int = 0
     applied: int = 0
     digest: int | None = None
     is_audited: bool = False
-    cramped: int = 0
+    shortage: int = 0
     is_jammed: bool = False
     is_reserve: bool = False  # see reserves.py
     ration_bytes: int = 0  # that it may yet be sent as one,
@@ -39,19 +41,29 @@ class Peer:
     rewound_at: float = -math.inf
     outgoing: Outgoing | None = None
     held_bytes: int = 0  # of entries that may wait in memory for it, once it has needed a snapshot
+    sure_of: int = 0  # an entry that it will apply unasked, once it has synced it: see holders.py
+    sync_s: float = 0.0
+    slowest_sync_s: float = 0.0
+    trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=TRIPS))
+    trip_s: float = 0.0  # the least of those
 
 
 class Replication:
-    def __init__(self, term: int, log: Log, machine: Machine, output: Output, tuning: Tuning) -> None:
+    def __init__(
+        self, term: int, log: Log, machine: Machine, output: Output, latency: Latency, tuning: Tuning
+    ) -> None:
         self.peers: dict[str, Peer] = {}
         self.slack_s = self.starved_s = 0.0  # for followers to add to their timeouts
         self.asked_at = -math.inf  # when it last beat out of turn
         self.wants_digest = self.wants_audit = False  # as in Append,
         self.agreed: int | None = None  # and likewise
+        self.tell: tuple[str, ...] = ()  # likewise
+        self.applied_elsewhere = 0  # the last entry of this log that a follower has applied
         self._term = term
         self._log = log
         self._machine = machine
         self._output = output
+        self._latency = latency
         self._tuning = tuning
         self._reading: Read | None = None
         self._loading: Load | None = None
@@ -73,26 +85,31 @@ class Replication:
             peer.beat_at = now
 
     def is_live(self, peer: Peer, now: float) -> bool:
-        return now - peer.heard_at < self._tuning.quorum_s + self.slack_s
+        return now - peer.heard_at < self._latency.quorum_s + self.slack_s
 
     def appended(self, peer: Peer, reply: Appended, now: float) -> None:
         if reply.identity != peer.identity or reply.diverged:
             peer.identity, peer.match = reply.identity, 0
         peer.match = max(peer.match, reply.match)
+        self.applied_elsewhere = max(self.applied_elsewhere, min(reply.applied, reply.match))
         if self._tuning.quorum_s < now - peer.heard_at - self.slack_s < self._tuning.sole_grace_s:
             peer.stalled_at = now
         peer.fit, peer.diverged, peer.heard_at, peer.has_reset = reply.fit, reply.diverged, now, False
-        peer.cramped, peer.is_jammed, peer.astray_at = reply.cramped, reply.is_jammed, reply.astray_at
+        peer.shortage, peer.is_jammed, peer.corrupt_at = reply.shortage, reply.is_jammed, reply.corrupt_at
         peer.applied, peer.digest, peer.is_audited = reply.applied, reply.digest, reply.is_audited
+        peer.sync_s, peer.slowest_sync_s = reply.sync_s, reply.slowest_sync_s
+        if reply.sent_at > peer.contact_at:
+            peer.trips_s.append(max(0.0, now - reply.sent_at - reply.held_s))
+            peer.trip_s = min(peer.trips_s)
         peer.contact_at = max(peer.contact_at, reply.sent_at)
         peer.sent = max(peer.sent, peer.match)
         peer.window_start = max(peer.window_start, peer.match)
         if reply.rewind_to is not None and reply.sent_at >= peer.rewound_at:
             peer.sent = peer.window_start = max(peer.match, min(reply.rewind_to, peer.sent))
             peer.rewound_at = now
-        if peer.outgoing and peer.astray_at > peer.outgoing.snapshot.position.index:
+        if peer.outgoing and peer.corrupt_at > peer.outgoing.snapshot.position.index:
             peer.outgoing = None
-        if peer.outgoing and not (peer.diverged or peer.astray_at):
+        if peer.outgoing and not (peer.diverged or peer.corrupt_at):
             reached = min(peer.outgoing.snapshot.position.index, self._log.base)
             if peer.match >= reached:
                 peer.outgoing, peer.sent, peer.window_start = None, peer.match, peer.match
@@ -126,7 +143,7 @@ class Replication:
                 self._output.sends += [(node, chunk) for chunk in peer.outgoing.chunks(now)]
             elif self._needs_snapshot(peer):
                 self._load_snapshot(peer, now)
-            if not self._is_past_the_log(peer) and (peer.astray_at or not peer.outgoing):
+            if not self._is_past_the_log(peer) and (peer.corrupt_at or not peer.outgoing):
                 while peer.sent < log.last and (entries := self._next_batch(peer, now)):
                     self._append(node, peer, entries, contact_age, now)
             if now >= peer.beat_at:
@@ -150,6 +167,9 @@ class Replication:
             self.wants_digest,
             self.agreed,
             self.wants_audit,
+            max(self._latency.trip_s, peer.trip_s),
+            self._latency.sync_s,
+            self.tell,
         )
         message = Append(self._term, prev, log.term(prev), entries, log.commit, now, contact_age, *terms)
         self._output.sends.append((node, message))
@@ -188,17 +208,17 @@ class Replication:
 
     def _needs_snapshot(self, peer: Peer) -> bool:
         can_be_mended = (
-            peer.astray_at > 0 and self._machine.may_serve and peer.astray_at <= self._machine.applied
+            peer.corrupt_at > 0 and self._machine.may_serve and peer.corrupt_at <= self._machine.applied
         )
         return self._is_past_the_log(peer) or can_be_mended
 
     def _is_past_the_log(self, peer: Peer) -> bool:
-        """Whether entries are of no use to it. One that is only astray still stores them."""
+        """Whether entries are of no use to it. One that is only corrupt still stores them."""
         return peer.diverged or peer.sent < self._log.base
 
     def _load_snapshot(self, peer: Peer, now: float) -> None:
         machine = self._machine
-        machine.snapshot_wanted |= machine.snapshot_index < peer.astray_at <= machine.applied
+        machine.snapshot_wanted |= machine.snapshot_index < peer.corrupt_at <= machine.applied
         if not self._loading and not machine.snapshot_wanted and self.is_live(peer, now):
             self._loading = Load()
             self._output.jobs.append(self._loading)

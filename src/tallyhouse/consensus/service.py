@@ -11,7 +11,10 @@ Role = Literal["follower", "candidate", "leader"]
 
 
 class AstrayError(TallyhouseError):
-    """The service's state cannot take a committed entry, so it is not the state that the leader had."""
+    """The service's state cannot take a committed entry, so it is corrupt: not what the leader had.
+
+    Nodes' logs show this class's name.
+    """
 
 
 class Service(Protocol):
@@ -55,7 +58,7 @@ class Service(Protocol):
         """
 
     def set_aside(self) -> None:
-        """Stop relying on whatever is stored outside a state that is astray, which is about to be replaced.
+        """Stop relying on whatever is stored outside a state that is corrupt, which is about to be replaced.
 
         It is called on a background thread, where it may block or raise OSError.
         """
@@ -103,3 +106,5 @@ class MemberStatus(msgspec.Struct, frozen=True):
     alarm: str  # trouble with its disk or its state; empty if none
     contact_age: float  # seconds since it last knew it was in touch with a majority; infinite if never
     is_jammed: bool = False  # its last write to the log failed
+    sync_s: float = 0.0  # that its latest writes to the log took
+    round_trip_s: float = 0.0  # to its leader, or from a leader to a majority

@@ -1,4 +1,4 @@
-"""Timings and sizes. Safety depends on none of them.
+"""Timings and sizes. Safety depends on none of them. latency.py lengthens those that wait for an answer.
 
 - Beat: 40 ms.
 - Added to the beat and to each silence below, while a group rests: 160 ms for a shard, and 60 ms for the
@@ -27,7 +27,7 @@ from tallyhouse.limits import MIB
 class Tuning:
     beat_s: float = 0.04
     rest_after_s: float = 2.0  # without an entry, before beats may be as slack as the service allows
-    overdue_s: float = 0.048  # silence after which the leader's node is probed: see replica/sounding.py,
+    overdue_s: float = 0.048  # silence after which the leader's node is probed: see replica/leader_probe.py,
     paced_overdue_s: float = 0.032  # or this, while entries come at least so often
     election_s: float = 0.13  # silence before the first in rank stands
     election_rank_s: float = 0.04
@@ -38,7 +38,7 @@ class Tuning:
     most_leeway_s: float = 0.75  # up to this
     reset_election_s: float = 0.0  # election_s and its rank, once the leader's connection has reset
     reset_rank_s: float = 0.015
-    retry_s: float = 0.06  # between trial ballots
+    retry_s: float = 0.06  # between pre-votes
     loyalty_s: float = 0.1  # a leader heard this recently is not voted against
     quorum_s: float = 0.3  # a leader without a majority this long steps down
     most_grace_s: float = 0.4  # more for a starved one. While a deaf one still speaks, nobody else stands.
@@ -51,8 +51,9 @@ class Tuning:
     transfer_s: float = 0.2  # for a successor to take over
     heir_s: float = 2.0  # for a named successor to be ready
     patience_s: float = 1.0  # left to a proven majority before recovery is tried in its place
-    force_trials: int = 25  # a forced recovery takes a replica to be gone once it has ignored this many
-    force_s: float = 10.0  # how long an operator's consent lasts
+    force_pre_votes: int = 25  # a forced recovery takes a replica to be gone once it has ignored this many
+    force_s: float = 10.0  # how long an operator's consent lasts, unless those pre-votes need longer
+    lone_retry_s: float = 0.1  # at most, between them, for a replica that expects no answer
     resend_s: float = 0.3  # without news of a snapshot's chunks, before the follower is asked how far it is
     give_up_s: float = 30.0  # of its silence, before the leader lets go of the snapshot
     batch_bytes: int = MIB
@@ -67,6 +68,7 @@ class Tuning:
     reserve_entries: int = 12  # unless they are this many, or fill a batch
     reserve_pause_s: float = 0.003  # from a commit to the next entry, without which no follower is a reserve
     call_up_s: float = 0.001  # added to the time after which a commit is slow
+    far_s: float = 0.004  # a round trip from which followers tell each other of syncs: see holders.py
     snapshot_bytes: int = 128 * MIB
     settle_s: float = 3.0  # after a term ends, in which a routine snapshot would slow the failover
     snapshot_entries: int = 20_000

@@ -2,15 +2,15 @@
 
 Once such an entry has committed it is too late, since only the state that it was made from can apply it. So
 the followers apply each entry first, and give their digests. The leader then applies it and compares,
-in one step.
+in one step. holders.py is how they know in time that it has committed.
 
-- If a quorum has the leader's digest, it goes on, and any replica with another is astray.
+- If a quorum has the leader's digest, it goes on, and any replica with another is corrupt.
 - If not, and a follower differs, the state is **disputed**. The leader stops serving in that same step.
 - A count cannot settle a dispute, since two replicas can be spoilt alike. Each one checks its state against
-  its own disk, and those that fail are astray.
+  its own disk, and those that fail are corrupt.
 - If the disks differ too, a quorum of those overrules the leader. With none, the dispute lasts.
 
-A follower that is astray, or is replaying its log, is part of the majority all the same. Only when a quorum
+A follower that is corrupt, or is replaying its log, is part of the majority all the same. Only when a quorum
 needs such a one, and nobody is known to differ, does the leader go on unconfirmed.
 """
 
@@ -28,7 +28,7 @@ from tallyhouse.consensus.tuning import Tuning
 class Audit:
     """Checks the state in memory, which has no checksum, against this replica's own snapshot and log.
 
-    If their replay ends with another digest, the replica is astray. A replay that fails shows nothing.
+    If their replay ends with another digest, the replica is corrupt. A replay that fails shows nothing.
     """
 
     def __init__(self, machine: Machine, log: Log) -> None:
@@ -116,9 +116,9 @@ class Witnesses:
             replication.wants_audit = True
             self._audit.ask()
             disks = Counter(peer.digest for peer in others if peer.is_audited)
-            if max(disks.values(), default=0) >= quorum and not machine.astray_at:
+            if max(disks.values(), default=0) >= quorum and not machine.corrupt_at:
                 machine.overrule("what a majority's disks give")
-            nodes = " and ".join(node for node, peer in replication.peers.items() if peer in others)
+            nodes = " and ".join(sorted(node for node, peer in replication.peers.items() if peer in others))
             self.alarm = (
                 f"its replicas' states differ: it disagrees with {nodes}, and waits for a majority. {ADVICE}"
             )
@@ -143,7 +143,7 @@ class Witnesses:
         if self._asked != index:
             self._asked = index
             for peer in voters:
-                if not peer.is_reserve:
+                if not peer.is_reserve and peer.sure_of < index:
                     peer.beat_at = now
 
 

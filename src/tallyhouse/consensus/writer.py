@@ -5,17 +5,19 @@ import math
 from msgspec.structs import replace
 
 from tallyhouse.consensus.disk import HardState, Roll, Write
+from tallyhouse.consensus.latency import Latency
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.tuning import Tuning
 
 
 class Writer:
-    def __init__(self, state: HardState, log: Log, tuning: Tuning) -> None:
+    def __init__(self, state: HardState, log: Log, latency: Latency, tuning: Tuning) -> None:
         self.state = state
         self.error = ""
         self.rolled_after: int | None = None  # the entry that the file last asked for follows, once it exists
         self._roll_wanted = False
         self._log = log
+        self._latency = latency
         self._tuning = tuning
         self._changes = self._changes_writing = self._changes_synced = 0
         self._started_at = math.inf
@@ -40,7 +42,7 @@ class Writer:
         self._roll_wanted, self.rolled_after = True, None
 
     def alarm(self, now: float) -> str:
-        stalled = now - self._started_at > self._tuning.disk_stall_s
+        stalled = now - self._started_at > self._latency.stall_s(self._latency.sync_s)
         return self.error or ("the disk has stalled" if stalled else "")
 
     def next_write(self, snapshot_index: int, may_wait: bool, now: float) -> Write | None:
@@ -68,6 +70,7 @@ class Writer:
             self._retry_at = now + self._tuning.disk_retry_s
         else:
             self.error = ""
+            self._latency.synced(now - self._began_at)
             self._changes_synced, self._log.synced = self._changes_writing, self._log.writing
             if isinstance(write, Roll):
                 self._roll_wanted, self.rolled_after = False, write.prev_index

@@ -20,6 +20,7 @@ from tallyhouse.drill.scenario import IsolateNode
 from tallyhouse.drill.usage import Usage
 from tallyhouse.front.usage import read_usage
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.replica.host import ADDED_SYNC_VARIABLE
 from tallyhouse.wire.api import NodeUsage
 
 READY_S = 120.0
@@ -39,7 +40,9 @@ async def run_local(
             worker_profile=str(cluster.profile("worker")),
             client_profile=str(cluster.profile("client")),
         )
-        if any(isinstance(event, IsolateNode) for event in scenario.events):
+        if scenario.cluster.sync_ms:
+            cluster.environment[ADDED_SYNC_VARIABLE] = str(scenario.cluster.sync_ms)
+        if scenario.cluster.round_trip_ms or any(isinstance(event, IsolateNode) for event in scenario.events):
             orders.nodes = reroute(cluster)
         size(orders, plan, max(1, machine_cores() * 2 // 3))
         part = Part(orders, plan, folder, display)

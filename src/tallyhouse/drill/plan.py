@@ -80,7 +80,10 @@ class Plan:
             self._apply(event)
         self._renew(self.end)
         self.lots = self._random.permutation(len(self.workers))  # deals workers to hosts, whatever their fate
-        self.machine_lots = self._random.permutation(self.machines)
+        # The first machines are dealt first, so that as many parts have one each.
+        is_added = np.ones(self.machines, bool)
+        is_added[self.workers["machine"][self.workers["born"] == -np.inf]] = False
+        self.machine_lots = np.lexsort((self._random.permutation(self.machines), is_added)).argsort()
 
     def hosted(self, part: int, parts: int, host: int, hosts: int) -> NDArray[np.bool_]:
         """The workers of one fleet process. Those behind a relay are in the same part as it."""

@@ -1,11 +1,13 @@
-"""A proxy process: carries one node's connections to the others, and holds their traffic during a cut.
+"""A proxy process: carries one node's connections to the others, delays them, and holds them during a cut.
 
 Nothing is refused or reset while a cut lasts, just as on a real network.
 """
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
 from functools import partial
+from time import monotonic
 
 import uvloop
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from tallyhouse.model.view import FRONT_PORT, REPLICA_PORT, endpoint
 from tallyhouse.node.local import LocalCluster
 
 CHUNK_BYTES = 1 << 18
+CHUNKS_ON_THE_WAY = 1024  # of one connection, after which its sender waits
 
 
 def _alias(index: int) -> str:
@@ -34,10 +37,37 @@ def reroute(cluster: LocalCluster) -> dict[str, str]:
     return real
 
 
+async def arrivals(source: asyncio.StreamReader, delay_s: float) -> AsyncGenerator[bytes, None]:
+    """What is read, and then its end, each so much later."""
+    if not delay_s:
+        while data := await source.read(CHUNK_BYTES):
+            yield data
+        return
+    on_the_way: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(CHUNKS_ON_THE_WAY)
+
+    async def read() -> None:
+        with contextlib.suppress(OSError):
+            while data := await source.read(CHUNK_BYTES):
+                await on_the_way.put((monotonic() + delay_s, data))
+        await on_the_way.put((monotonic() + delay_s, b""))
+
+    reading = asyncio.create_task(read())
+    try:
+        while True:
+            due, data = await on_the_way.get()
+            await asyncio.sleep(due - monotonic())
+            if not data:
+                return
+            yield data
+    finally:
+        reading.cancel()
+
+
 class Proxy:
     def __init__(self, post: Post) -> None:
         self._post, self._nodes = post, post.orders.nodes
         self._source = list(self._nodes)[post.index]
+        self._one_way_s = post.orders.scenario.cluster.round_trip_ms / 2000
         self._cuts: dict[str, Cut] = {}
         self._healed = asyncio.Event()
 
@@ -90,12 +120,13 @@ class Proxy:
         self, source: asyncio.StreamReader, sink: asyncio.StreamWriter, sender: str, receiver: str, port: int
     ) -> None:
         with contextlib.suppress(OSError):
-            while data := await source.read(CHUNK_BYTES):
-                await self._pass(sender, receiver, port)
-                if sink.is_closing():
-                    break
-                sink.write(data)
-                await sink.drain()
+            async with contextlib.aclosing(arrivals(source, self._one_way_s)) as chunks:
+                async for data in chunks:
+                    await self._pass(sender, receiver, port)
+                    if sink.is_closing():
+                        break
+                    sink.write(data)
+                    await sink.drain()
         await self._pass(sender, receiver, port)
         sink.close()
 

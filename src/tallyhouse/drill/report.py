@@ -1,4 +1,4 @@
-"""The figures that a drill reports. docs/drills.md says how each is measured."""
+"""The figures that a drill reports. docs/contributing/drills.md says how each is measured."""
 
 from msgspec import Struct
 

@@ -1,4 +1,4 @@
-"""The scenario file. docs/drills.md describes each key."""
+"""The scenario file. docs/contributing/drills.md describes each key."""
 
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -15,6 +15,7 @@ from tallyhouse.model.job import check_name
 
 Seconds = Annotated[float, Meta(ge=0, le=86_400)]
 Period = Annotated[float, Meta(ge=0.01, le=86_400)]
+Delay = Annotated[float, Meta(ge=0, le=1000)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 SomeShare = Annotated[float, Meta(ge=1e-6, le=1)]
 Factor = Annotated[float, Meta(gt=0, le=1e6)]
@@ -30,6 +31,8 @@ class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 class Cluster(Table, frozen=True):
     replicas: Literal[3, 5] = 3
+    round_trip_ms: Delay = 0  # added between any two nodes
+    sync_ms: Delay = 0  # added to each write of a log
 
     @property
     def names(self) -> list[str]:

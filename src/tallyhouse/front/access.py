@@ -7,16 +7,16 @@ from msgspec.structs import replace
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Forbidden
 from tallyhouse.model.audit import Author
+from tallyhouse.model.teams import QUALIFIER
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import ChangeJob, Submit, SubmitMany, TakeTurn, new_request
+from tallyhouse.wire.calls import ChangeJob, ChooseVersion, Submit, SubmitMany, TakeTurn, TrimJob, new_request
 
 
 def role_for(call: api.ApiCall) -> str:
     match call:
         case api.Forward():
-            return (
-                "submitter" if isinstance(call.call, Submit | SubmitMany | ChangeJob | TakeTurn) else "reader"
-            )
+            changes = Submit | SubmitMany | ChooseVersion | ChangeJob | TakeTurn | TrimJob
+            return "submitter" if isinstance(call.call, changes) else "reader"
         case (
             api.OpenJob(spec=None)
             | api.AllJobs()
@@ -26,6 +26,7 @@ def role_for(call: api.ApiCall) -> str:
             | api.DescribeCluster()
             | api.ReadStatus()
             | api.ReadAudit()
+            | api.ReadDiskUsage()
         ):
             return "reader"
         case api.OpenJob() | api.DeleteJob():
@@ -40,22 +41,45 @@ def as_made_by(caller: Token, call: api.ApiCall) -> api.ApiCall:
             _check_priority(caller, change.spec.get("priority"))
             only_looks = change.until == 0 and change.actions == ["cancelled"]  # as a cancel's first step
             return replace(call, call=replace(change, author=None if only_looks else author_of(caller)))
+        case api.Forward(call=TrimJob() as trim):
+            return replace(call, call=replace(trim, author=author_of(caller)))
         case api.OpenJob() if call.spec is not None:
             if call.spec.team not in ("", caller.team):
                 raise Forbidden("a job belongs to the team of the token that creates it; name no team")
             _check_priority(caller, call.spec.priority)
-            return replace(call, spec=replace(call.spec, team=caller.team), author=author_of(caller))
+            spec = replace(call.spec, team=caller.team, source=_own_source(caller, call.spec.source))
+            return replace(call, spec=spec, author=author_of(caller))
         case api.CountLive():
             return replace(call, viewer=caller.viewer)
         case api.IssueToken():
             return replace(call, author=author_of(caller), request=call.request or new_request())
-        case api.RevokeToken() | api.AddNode() | api.RemoveNode():
+        case (
+            api.RevokeToken()
+            | api.AddNode()
+            | api.RemoveNode()
+            | api.SetZones()
+            | api.SetCluster()
+            | api.SetStore()
+            | api.FinalizeUpgrade()
+        ):
             return replace(call, author=author_of(caller))
     return call
 
 
 def author_of(caller: Token) -> Author:
     return Author(caller.id, time.time())
+
+
+def _own_source(caller: Token, source: str | None) -> str | None:
+    """It may be given as TEAM::NAME, where the team may be empty."""
+    if source is None or QUALIFIER not in source:
+        return source
+    team, _, name = source.partition(QUALIFIER)
+    if team != caller.team:
+        raise Forbidden(
+            f"job {name!r} is of another team than this token, so no job of this one may follow it"
+        )
+    return name
 
 
 def _check_priority(caller: Token, priority: object) -> None:

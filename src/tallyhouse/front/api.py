@@ -12,13 +12,16 @@ from tallyhouse import limits
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config import tokens
 from tallyhouse.config.addresses import check_layout
+from tallyhouse.config.store import check_store
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Conflict, Invalid
 from tallyhouse.front.access import as_made_by, author_of, role_for
 from tallyhouse.front.audit import read_audit
 from tallyhouse.front.capacity import read_capacity
+from tallyhouse.front.disk_usage import read_disk_usage
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
+from tallyhouse.front.readers import Readers
 from tallyhouse.front.recovery import pass_orders, read_sighting
 from tallyhouse.front.room import Room
 from tallyhouse.front.router import Router, on_behalf_of
@@ -26,8 +29,9 @@ from tallyhouse.front.status import read_status
 from tallyhouse.front.submits import Submits
 from tallyhouse.front.usage import read_usage
 from tallyhouse.model.view import CATALOG, View
+from tallyhouse.model.zones import check_zone
 from tallyhouse.wire import api
-from tallyhouse.wire.backup import ReadIndex, ShardRead
+from tallyhouse.wire.backup import Capture, ExportChanges, ExportMoreChanges, ReadIndex, ShardRead
 from tallyhouse.wire.calls import (
     ChangeJob,
     ReadDetail,
@@ -35,8 +39,12 @@ from tallyhouse.wire.calls import (
     ReadInputs,
     ReadPage,
     ReadSeals,
+    ReadTable,
     Submit,
 )
+from tallyhouse.wire.pins import PauseSweeps
+
+BULK_ROUNDS = 64  # in one read, which is then left to a follower
 
 
 class Front:
@@ -45,20 +53,22 @@ class Front:
         self.router = Router(mesh)
         self.jobs = Jobs(self.router)
         self._submits = Submits(self.router)
+        self._readers = Readers(self.router)
         self._room = Room(self.config.name)
 
-    def authorize(self, token: str, role: str = "reader") -> Token:
-        return self.config.authorize(token, self.mesh.view, role)
+    def authorize(self, token: str, role: str = "reader", to_recover: bool = False) -> Token:
+        return self.config.authorize(token, self.mesh.view, role, to_recover=to_recover)
 
     async def answer(self, token: str, call: api.ApiCall) -> Any:
         """The reply that the call's docstring names. That of a Forward may still be encoded, as Raw."""
-        caller = self.authorize(token, role_for(call))
+        to_recover = isinstance(call, api.ReadSighting | api.Recover)
+        caller = self.authorize(token, role_for(call), to_recover)
         call = as_made_by(caller, call)
         with self._room.hold(call, caller), on_behalf_of(caller):
             reply = await (
                 self._forward(caller, call) if isinstance(call, api.Forward) else self._answer(caller, call)
             )
-        self.authorize(token)  # it may have been revoked while the call waited
+        self.authorize(token, to_recover=to_recover)  # it may have been revoked while the call waited
         return reply
 
     async def _forward(self, caller: Token, forward: api.Forward) -> Any:
@@ -71,6 +81,11 @@ class Front:
             return Raw(encode(await self._submits.submit(shard, call, forward.resent, caller)))
         if forward.local and isinstance(call, ReadSeals | ReadDetail | ReadDetails | ReadInputs | ReadPage):
             return await self.router.nearest(shard, call)
+        is_bulk = isinstance(call, ReadDetails | ReadInputs) and len(call.rounds) >= BULK_ROUNDS
+        if is_bulk or isinstance(call, ReadTable):
+            return await self.router.follower(shard, call)
+        if isinstance(call, ReadSeals):
+            return await self._readers.read(shard, call, caller)
         return await self.router.leader(shard, call)
 
     async def _answer(self, caller: Token, call: api.ApiCall) -> Any:
@@ -79,9 +94,7 @@ class Front:
             case api.OpenJob():
                 return await self.jobs.open(call, caller.viewer)
             case api.DeleteJob():
-                return await self.jobs.delete(
-                    call.name, call.job, call.shard, caller.viewer, author_of(caller)
-                )
+                return await self.jobs.delete(call, caller.viewer, author_of(caller))
             case api.AllJobs():
                 return await self.jobs.all(caller.viewer)
             case api.ReadJobs():
@@ -107,6 +120,8 @@ class Front:
                 return await read_status(self.router, caller.viewer)
             case api.ReadAudit():
                 return await read_audit(self.router, call, caller.viewer)
+            case api.ReadDiskUsage():
+                return await read_disk_usage(self.router, caller.viewer)
             case api.ReadUsage():
                 data = config.data if call.thorough else None
                 return await asyncio.to_thread(read_usage, os.getppid(), data)
@@ -120,14 +135,25 @@ class Front:
                 limits.check_size("the token's id", len(call.id), limits.NAME_CHARS, "characters")
                 return await self.router.leader(CATALOG, call, NoneType)
             case api.AddNode():
+                _check_zones({call.name: call.zone})
                 self._check_address(call, await self.router.view())
                 return await self.router.leader(CATALOG, call, int | None)
-            case api.RemoveNode():
+            case api.RemoveNode() | api.SetCluster():
                 return await self.router.leader(CATALOG, call, int | None)
-            case ShardRead() if call.shard <= CATALOG:
+            case api.SetZones():
+                _check_zones(call.zones)
+                return await self.router.leader(CATALOG, call, int | None)
+            case api.FinalizeUpgrade():
+                return await self.router.leader(CATALOG, call, NoneType)
+            case api.SetStore():
+                check_store(call.store)
+                return await self.router.leader(CATALOG, call, NoneType)
+            case ShardRead() | PauseSweeps() if call.shard <= CATALOG:
                 raise Invalid(f"shards are numbered from 1, not {call.shard}")
-            case ReadIndex():
+            case ReadIndex() | PauseSweeps():
                 return await self.router.leader(call.shard, call)
+            case ExportChanges(since=Capture(node=node)) | ExportMoreChanges(capture=Capture(node=node)):
+                return await self.router.replica(call.shard, node, call)
             case ShardRead():
                 return await self.router.follower(call.shard, call)
             case api.Recover():
@@ -148,3 +174,9 @@ class Front:
         )
         await self.router.leader(CATALOG, call)
         return token
+
+
+def _check_zones(zones: dict[str, str]) -> None:
+    for node, zone in zones.items():
+        if zone:
+            check_zone(node, zone)

@@ -5,10 +5,9 @@ Such a cut causes no election, so it can last. An ordinary failover is over befo
 
 import asyncio
 import contextlib
-from typing import Any
+from typing import Any, cast
 
 from msgspec import Raw
-from msgspec.msgpack import encode
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.cluster.tasks import next_beat
@@ -34,7 +33,7 @@ class _Detour:
             async with asyncio.timeout(None) as timeout:
                 self._calls.add(timeout)
                 try:
-                    return await self._link.call(ToLeader(call=Raw(encode(call))), reply)
+                    return await self._link.call(ToLeader(call=call), reply)
                 finally:
                     self._calls.discard(timeout)
         except TimeoutError:
@@ -87,7 +86,7 @@ async def _led_in(link: Link) -> int | None:
     """The term of the leader that answers through that follower. One that only hears it is of no use."""
     with contextlib.suppress(TallyhouseError, TimeoutError):
         async with asyncio.timeout(ANSWER_S):
-            status: ReplicaStatus = await link.call(ToLeader(call=Raw(encode(ReplicaState()))), ReplicaStatus)
+            status: ReplicaStatus = await link.call(ToLeader(call=cast(Raw, ReplicaState())), ReplicaStatus)
         if status.member.role == "leader":
             return status.member.term
     return None

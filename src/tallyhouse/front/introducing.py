@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.formats.numbers import outdated
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View, endpoint
 from tallyhouse.wire.mesh import NewView
 from tallyhouse.wire.transport.link import Greeting, Handler, dial
@@ -29,5 +30,6 @@ class Introducer:
             with contextlib.suppress(TallyhouseError):
                 where = endpoint(address, REPLICA_PORT)
                 link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
-                link.send(NewView(view, is_on_trial))
+                if not outdated(node, link.peer, view.formats):  # or it would save only a part
+                    link.send(NewView(view, is_on_trial))
                 link.close()

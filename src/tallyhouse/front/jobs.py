@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.catalog.commands import Listing, ListUnsettled, Mark, Weigh
 from tallyhouse.catalog.state import weight_of
-from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Stale, TallyhouseError, Unavailable
 from tallyhouse.front import notes
 from tallyhouse.front.router import Router
 from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobInfo, JobSpec, check_name
 from tallyhouse.model.teams import QUALIFIER, Viewer, check_team, listed_name, own_name
 from tallyhouse.model.view import CATALOG
-from tallyhouse.wire.api import UNSEEN, OpenJob, ReadJobs, SomeJobs, read_all_jobs
+from tallyhouse.wire.api import UNSEEN, DeleteJob, OpenJob, ReadJobs, SomeJobs, read_all_jobs
 from tallyhouse.wire.calls import (
     ChangeJob,
     ConfirmUnlisted,
@@ -147,8 +147,10 @@ class Jobs:
                 )
         return info
 
-    async def delete(self, name: str, id: int, shard: int | None, viewer: Viewer, author: Author) -> None:
+    async def delete(self, call: DeleteJob, viewer: Viewer, author: Author) -> None:
         """If the catalog lists it under another name, its shard decides, and the steward frees the name."""
+        name, id, shard = call.name, call.job, call.shard
+        deletion = replace(_deletion(id), author=author, seen=call.seen, seen_round=call.seen_round)
         check_name("a job's name", name)
         if shard is not None and shard <= CATALOG:
             raise Invalid(f"shards are numbered from 1, not {shard}")
@@ -157,7 +159,7 @@ class Jobs:
                 if job := await self._mark(
                     Mark(name=listed_name(viewer or "", each), job=id, event="deleting")
                 ):
-                    await self.drop(job, author)
+                    await self.drop(job, deletion)
                     return
         except Unavailable:
             if shard is None or self._router.mesh.leader(CATALOG):
@@ -166,7 +168,7 @@ class Jobs:
             if shard is None or shard >= len((await self._router.view()).groups):
                 return
         with contextlib.suppress(NotFound):  # the catalog is out of reach, or a recovery has lost the name
-            await self._router.leader(shard, _deletion(id, author, still_listed=True))
+            await self._router.leader(shard, replace(deletion, still_listed=True))
 
     async def all(self, viewer: Viewer) -> list[JobInfo]:
         return await read_all_jobs(lambda call: self.some(call, viewer))
@@ -194,10 +196,14 @@ class Jobs:
             jobs += page.jobs
         return jobs
 
-    async def drop(self, job: Listing, author: Author | None = None) -> None:
+    async def drop(self, job: Listing, deletion: ChangeJob | None = None) -> None:
         """Delete it in its shard, and then free its name if that is still its own."""
-        with contextlib.suppress(NotFound):
-            await self._router.leader(job.shard, _deletion(job.id, author))
+        try:
+            with contextlib.suppress(NotFound):
+                await self._router.leader(job.shard, deletion or _deletion(job.id))
+        except (Stale, Conflict):  # the latter if it has followers
+            await self._mark(Mark(name=job.name, job=job.id, event="kept"))
+            raise
         await self._mark(Mark(name=job.name, job=job.id, event="gone"))
 
     async def unlist(self, shard: int, id: int, name: str) -> None:
@@ -288,10 +294,8 @@ def spare_name(name: str, id: int) -> str:
     return f"{name[: limits.NAME_CHARS - len(str(id)) - 1]}~{id}"
 
 
-def _deletion(id: int, author: Author | None, still_listed: bool = False) -> ChangeJob:
-    return ChangeJob(
-        job=id, client=b"delete", serial=1, state="deleted", still_listed=still_listed, author=author
-    )
+def _deletion(id: int) -> ChangeJob:
+    return ChangeJob(job=id, client=b"delete", serial=1, state="deleted")
 
 
 def _attach(call: OpenJob, first: JobSpec, info: JobInfo) -> JobInfo:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tallyhouse.cluster.mesh import UNLED_S, Mesh
 from tallyhouse.config.tokens import Token
-from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.errors import NotFound, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.front.detours import Detours
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.wire.api import OnBehalf, OpenJob, ReadView
@@ -23,6 +23,7 @@ from tallyhouse.wire.transport.link import Link
 
 RETRY_S = 0.01
 LOCAL_S = 1.0  # for this node's own replica to read its history
+ONLY_S = 3.0  # for one that no other can stand in for
 
 _caller: ContextVar[Token | None] = ContextVar("caller", default=None)
 
@@ -94,6 +95,13 @@ class Router:
             if (reply := await self.poll(link, call, Raw, LOCAL_S)) is not None:
                 return reply
         return await self.leader(group, call)
+
+    async def replica(self, group: int, node: str, call: Any) -> Any:
+        """For what only that node's replica has."""
+        link = self.mesh.links.get((group, node))
+        if link is None or (reply := await self.poll(link, call, Raw, ONLY_S)) is None:
+            raise NotFound(f"the replica on node {node} did not give what only it had")
+        return reply
 
     async def poll(self, link: Link, call: Any, reply: Any, wait_s: float) -> Any:
         """One replica's reply, or None. One that has kept us waiting is skipped until it is heard again."""

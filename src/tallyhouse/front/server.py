@@ -11,14 +11,27 @@ from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Unauthorized, Unavailable
 from tallyhouse.front.api import Front
 from tallyhouse.front.shares import Holdings
+from tallyhouse.model.job import JobInfo
 from tallyhouse.model.view import View
-from tallyhouse.wire.api import BUSY_BEAT_S, IDLE_BEAT_S, ApiCall, DescribeCluster, NewLeader, Stalling
-from tallyhouse.wire.transport.link import Handler, Link
+from tallyhouse.wire.api import (
+    BUSY_BEAT_S,
+    IDLE_BEAT_S,
+    ApiCall,
+    DescribeCluster,
+    Forward,
+    NewLeader,
+    Stalling,
+)
+from tallyhouse.wire.calls import DescribeJob, ReadSeals, Seals
+from tallyhouse.wire.frames import decode
+from tallyhouse.wire.transport.link import Handler, Link, decoder
 
 LINKS = 10_000
 UNREAD_BYTES = 256 * limits.MIB  # replies that wait for all clients together
 UNREAD_S = 30.0  # how long one client's replies may wait without shrinking
 UPLOAD_GAP_S = 0.5  # between the parts of a call that is still taken to be on its way
+# A shard's replies are passed on as bytes. These may hold strict structs, so an older client's are rewritten.
+_REPLIES: dict[type, type] = {DescribeJob: JobInfo, ReadSeals: Seals}
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +50,7 @@ class Clients(Handler):
         self._unread: dict[Link, tuple[int, float]] = {}  # bytes, and when they last shrank
 
     def admit(self, link: Link) -> None:
-        token = self._front.authorize(link.greeting.token)
+        token = self._front.authorize(link.greeting.token, to_recover=True)
         name = self._front.config.name
         if link.greeting.to not in ("", name):
             raise Unavailable(f"this is node {name}, not {link.greeting.to:.80}")
@@ -45,7 +58,7 @@ class Clients(Handler):
             raise Unavailable(f"node {name} has its limit of {LINKS:,} clients")
 
     def opened(self, link: Link) -> None:
-        token = self._links[link] = self._front.authorize(link.greeting.token)
+        token = self._links[link] = self._front.authorize(link.greeting.token, to_recover=True)
         self._held.add(token, 1)
 
     def closed(self, link: Link) -> None:
@@ -61,7 +74,10 @@ class Clients(Handler):
         self.receiving(link)
         if isinstance(call, DescribeCluster) and call.follow:
             self._following.add(link)
-        return self._front.answer(link.greeting.token, call)
+        reply = self._front.answer(link.greeting.token, call)
+        if link.is_older and isinstance(call, Forward) and (kind := _REPLIES.get(type(call.call))):
+            return _decoded(reply, kind)
+        return reply
 
     def tell_of_leader(self, new: Link, former: Link) -> None:
         """The former one has not said that it no longer leads, so its node may be frozen or cut off."""
@@ -69,10 +85,13 @@ class Clients(Handler):
         for link in self._following:
             link.send(notice)
 
+    def token_ids(self) -> set[str]:
+        return {token.id for token in self._links.values()}
+
     def cut_revoked(self, view: View) -> None:
         for link in list(self._links):
             try:
-                self._front.config.authorize(link.greeting.token, view)
+                self._front.config.authorize(link.greeting.token, view, to_recover=True)
             except Unauthorized as error:
                 link.close(error)
 
@@ -114,6 +133,10 @@ class Clients(Handler):
                 total -= size
                 log.warning("cut off a client for not reading", extra={"bytes": size})
                 link.close(Unavailable(f"cut off for not reading: {size:,} bytes of replies were waiting"))
+
+
+async def _decoded(reply: Awaitable[Any], kind: Any) -> Any:
+    return decode(decoder(kind), await reply)
 
 
 def _is_busy(link: Link, now: float) -> bool:

@@ -7,12 +7,14 @@ from msgspec.structs import replace
 
 from tallyhouse.catalog.balancer import Survey, leaders_of
 from tallyhouse.consensus.ballot import FORCE_COMMAND
+from tallyhouse.formats.numbers import OWN_RELEASE, Release, newest_of
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
 from tallyhouse.front.live import count_live
 from tallyhouse.front.router import Router
 from tallyhouse.model.seal_totals import COUNTERS
-from tallyhouse.model.teams import Viewer
+from tallyhouse.model.teams import Viewer, sees_job
 from tallyhouse.model.view import CATALOG, View
+from tallyhouse.model.zones import majority_zone
 from tallyhouse.wire.api import CountLive, Live, NodeStatus, Status
 from tallyhouse.wire.calls import ReplicaState, ReplicaStatus
 
@@ -38,7 +40,9 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
     if router.mesh.obstacles:
         _withhold_advice(view, replicas, router.mesh.obstacles)
     nodes = [_node(name, view, replicas, led, live) for name in view.nodes]
+    releases = _releases(router, replicas)
     for node in nodes:
+        node.release = releases.get(node.name)
         node.address = router.mesh.address_of(node.name)
         if obstacle := router.mesh.obstacles.get(node.name):
             node.alarms.append(obstacle)
@@ -47,7 +51,40 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
         is_spare = node.name == config.name and not node.replicas  # so no write of its own would fail
         if is_spare and config.data.exists() and shutil.disk_usage(config.data).free < FULL_BYTES:
             node.state, node.waiting = "recovering", [*node.waiting, "its disk is full"]
-    return Status(cluster=config.cluster, node=config.name, nodes=nodes, leaders=led, live=live, pools=pools)
+    catalogs = (status.formats for (group, _), status in replicas.items() if group == CATALOG)
+    return Status(
+        cluster=config.cluster,
+        node=config.name,
+        nodes=nodes,
+        leaders=led,
+        live=live,
+        pools=pools,
+        formats=newest_of(view.formats, *catalogs),
+        zone_majorities=_zone_majorities(view, replicas, led),
+        replace_after=view.replace_after,
+        team_max_bytes=view.team_max_bytes,
+        full_teams=[team for team in view.full_teams if sees_job(viewer, team)],
+        store=config.store(view),
+        store_alarm=config.read_store_alarm(),
+    )
+
+
+def _zone_majorities(view: View, replicas: Survey, led: list[str | None]) -> dict[str, list[int]]:
+    """A move counts only once the group has made it."""
+    zones = view.zones
+    majorities: dict[str, list[int]] = {}
+    for group, leader in enumerate(led):
+        members = replicas[group, leader].member.members if leader else view.groups[group]
+        if zone := majority_zone(members, zones):
+            majorities.setdefault(zone, []).append(group)
+    return majorities
+
+
+def _releases(router: Router, replicas: Survey) -> dict[str, Release]:
+    """The catalog tells of the nodes that hold no replicas."""
+    told = {node: release for status in replicas.values() for node, release in status.releases.items()}
+    linked = {node: link.peer for (_, node), link in router.mesh.links.items()}
+    return told | linked | {router.mesh.config.name: OWN_RELEASE}
 
 
 def _confine(status: ReplicaStatus, team: str) -> None:
@@ -92,6 +129,7 @@ def _node(name: str, view: View, replicas: Survey, led: list[str | None], live: 
         ),
         workers=live.nodes.get(name),
         leaving=view.nodes[name].leaving,
+        zone=view.nodes[name].zone,
         waiting=waiting if reached else [],
         alarms=[
             f"{_title(group)}: {alarm}"

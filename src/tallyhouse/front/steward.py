@@ -16,8 +16,10 @@ from tallyhouse.catalog import layout
 from tallyhouse.catalog.balancer import LIGHT, Balancer, Survey, is_ready, leaders_of
 from tallyhouse.catalog.commands import Measured, Reshape
 from tallyhouse.catalog.leaders import Move
+from tallyhouse.catalog.silences import Silences
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.front.disk_usage import TeamSizes
 from tallyhouse.front.introducing import Introducer
 from tallyhouse.front.jobs import Jobs
 from tallyhouse.front.live import count_live
@@ -69,6 +71,7 @@ class _Steward:
     def __init__(self, router: Router, introducer: Introducer) -> None:
         self._router = router
         self._balancer = Balancer()
+        self._silences, self._team_sizes = Silences(), TeamSizes()
         self._told: dict[int, float] | None = None  # the loads that the catalog has
         self._relister, self._introducer = Relister(router), introducer
         self._foundings: dict[int, _Founding] = {}
@@ -82,10 +85,13 @@ class _Steward:
         replicas = await survey(self._router)
         await self._unlist_deleted(view, replicas)
         self._balancer.observe(view, replicas, monotonic())
-        after = view if layout.resting(view) else await self._next_layout(view, replicas)
+        self._silences.observe(view, {node for _, node in replicas}, monotonic())
+        is_at_rest = layout.resting(view) and not self._silences.overdue(view)
+        after = view if is_at_rest else await self._next_layout(view, replicas)
         if catalog := replicas.get((CATALOG, self._router.mesh.config.name)):
             self._introducer.tell(view, view.nodes.keys() - set(catalog.gateway_nodes))
             after = replace(after, slowness=self._balancer.slowness(after, catalog.chores_s, monotonic()))
+        after = replace(after, full_teams=self._team_sizes.full_teams(view, replicas))
         if after != view:
             await self._propose(replace(after, version=view.version + 1))
             return
@@ -113,7 +119,11 @@ class _Steward:
         unlinked = {node for _, node in _newcomers(view) - self._router.mesh.links.keys()}
         stalled, absent = self._stalled(view, replicas), self._absent(view, up - unlinked)
         unfit = self._lately_absent(view, absent, running) | _short_of_disk(replicas)
-        return layout.step(view, up, crowded, sound, self._balancer.loads, steady, stalled, absent, unfit)
+        loads, dead = self._balancer.loads, self._silences.overdue(view) - running
+        after = layout.step(view, up, crowded, sound, loads, steady, stalled, absent, unfit, dead)
+        for node in sorted(dead & _retirees(after) - _retirees(view)):
+            log.warning("node %s has been silent for %g s, so its replicas move", node, view.replace_after)
+        return after
 
     def _absent(self, view: View, up: set[str]) -> set[str]:
         now, down = monotonic(), {node for _, node in _newcomers(view)} - up
@@ -169,6 +179,10 @@ def _newcomers(view: View) -> set[tuple[int, str]]:
     """The replicas that are joining or founding their groups."""
     groups = view.joining | {group: view.groups[group] for group in view.founding}
     return {(group, node) for group, nodes in groups.items() for node in nodes}
+
+
+def _retirees(view: View) -> set[str]:
+    return {node for nodes in view.retiring.values() for node in nodes}
 
 
 def _short_of_disk(replicas: Survey) -> set[str]:

@@ -38,15 +38,15 @@ static const char *take_values(Buffer *sent, uint32_t connection, char *data, si
 
 static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(done); BORROWED(received);
-    BORROWED(leaving); BORROWED(moving); BORROWED(stamps);
+    BORROWED(leaving); BORROWED(moving);
     Py_ssize_t most_bytes;
     PyObject *decode;
-    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done,
-                          &received, &leaving, &moving, &stamps))
+    if (!PyArg_ParseTuple(args, "y*y*y*nOw*w*w*w*", &table, &data, &between_frames, &most_bytes, &decode, &done,
+                          &received, &leaving, &moving))
         return NULL;
     size_t connections = between_frames.len;
     REQUIRE(COUNT(done, uint16_t) == connections && COUNT(leaving, uint8_t) == connections && moving.len == leaving.len);
-    REQUIRE(received.len == done.len && COUNT(stamps, int32_t) == connections);
+    REQUIRE(received.len == done.len);
     BUFFER(heard); BUFFER(sent); BUFFER(rests);
     OWNED blobs = PyList_New(0);
     OWNED faults = PyDict_New();
@@ -69,11 +69,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
                 AT(moving, uint8_t, span.connection) |= header.size > 0;
             } else if (header.kind != BEAT) fault = "a frame's type is not one that a worker sends";
             else if (header.size == sizeof(uint16_t) || header.size == 2 * sizeof(uint16_t)) {
-                uint16_t words[2];
-                memcpy(words, payload, header.size);
-                AT(received, uint16_t, span.connection) = words[0];
-                if (header.size == sizeof words && AT(stamps, int32_t, span.connection) < 0)
-                    AT(stamps, int32_t, span.connection) = words[1];
+                uint16_t acknowledged;
+                memcpy(&acknowledged, payload, sizeof acknowledged);
+                AT(received, uint16_t, span.connection) = acknowledged;
             }
         }
         if (at > span.start) append(&heard, &(Py_ssize_t){span.connection}, sizeof(Py_ssize_t));

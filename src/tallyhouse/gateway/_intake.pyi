@@ -14,14 +14,12 @@ def parse(
     received: Column | memoryview,
     leaving: Column | memoryview,
     moving: Column | memoryview,
-    stamps: Column | memoryview,
     /,
 ) -> tuple[bytes, bytes, list[bytes], bytes, dict[int, str]]:
     """Takes the whole frames that start each span, where `between_frames`.
 
-    Sets `done`, `received` for a BEAT that has it, and `leaving` and `moving` for a DRAIN. A BEAT's stamp
-    replaces only a negative one. Returns the connections heard, the rows and blobs for `route`, the table of
-    what is left, and faults by connection.
+    Sets `done`, `received` for a BEAT that has it, and `leaving` and `moving` for a DRAIN. Returns the
+    connections heard, the rows and blobs for `route`, the table of what is left, and faults by connection.
     """
 
 def route(

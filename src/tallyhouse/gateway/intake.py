@@ -74,6 +74,7 @@ class Intake:
         self._turned_away: set[int] = set()  # connections, to be rejected once their rows are routed
         self._put_off: dict[int, bytearray] = {}  # by link, in turn: the whole frames behind its crowd
         self._joins_left, self._received = STEP_JOINS, 0.0
+        self.has_begun = False  # this step's turns have been taken
         connections.on_link_closed = self._forget_link
         self._everyone = np.ones(len(roster.worker), bool)
 
@@ -82,15 +83,21 @@ class Intake:
         """When the first worker came that has yet to be greeted."""
         return self._joins.waiting_since
 
+    def greet_crowds(self, now: float) -> None:
+        """Those whose turn it is. It begins a step, unless the owner leaves that to `receive`."""
+        self._begin_step(now)
+        self._greet_waiting(now)
+
     def receive(self, reads: Spans, now: float) -> None:
         """Each connection may come at most once."""
-        elapsed_s, self._received = min(now - self._received, LONGEST_STEP_S), now
-        crowded, self._joins_left = self.room.is_full, max(STEP_JOINS, int(JOINS_PER_S * elapsed_s))
+        crowded = self.room.is_full
+        if not self.has_begun:
+            self._begin_step(now)
+        self.has_begun = False
         self.room.held_bytes += len(reads.data)
         if len(reads.data) >= FULL_READ_BYTES:
             _, starts, stops = np.frombuffer(reads.table, "<u4").reshape(-1, 3).T
             self.is_mid_frame |= bool((stops - starts).max() >= FULL_READ_BYTES)
-        self._take_turns(crowded, now)
         between_frames = self._connections.streams.between_frames
         if self._put_off:
             between_frames = between_frames.copy()
@@ -103,10 +110,7 @@ class Intake:
             )
             whole = self._take_from_relays(whole, self._everyone, crowded, now)
             self._take(whole, self._everyone, limits.WORKER_FRAME_BYTES, now)
-        if self._joins.waiting:
-            self._greet_within_budget(
-                [link for link in self._joins.waiting if link not in self._put_off], now
-            )
+        self._greet_waiting(now)
         self.is_mid_frame |= bool(self._joins.waiting)
         while self._turned_away:
             self._connections.reject(self._turned_away.pop(), Overloaded(_CROWDED))
@@ -126,12 +130,23 @@ class Intake:
             strays[:] = [stray for stray in present if len(stray[2][0])]
         return sum(blob_bytes(batch) for strays in self._strays.values() for *_, batch in strays)
 
+    def _begin_step(self, now: float) -> None:
+        elapsed_s, self._received = min(now - self._received, LONGEST_STEP_S), now
+        self._joins_left, self.has_begun = max(STEP_JOINS, int(JOINS_PER_S * elapsed_s)), True
+        self._take_turns(self.room.is_full, now)
+
+    def _greet_waiting(self, now: float) -> None:
+        if self._joins.waiting:
+            self._greet_within_budget(
+                [each for each in self._joins.waiting if each not in self._put_off], now
+            )
+
     def _take(self, reads: Spans, between_frames: Column, most_bytes: int, now: float) -> Spans:
         """Returns the bytes that are left."""
         if not reads.table:
             return reads
         roster = self._roster
-        columns = roster.done, roster.received, roster.leaving, roster.moving, roster.detector.delays.stamps
+        columns = roster.done, roster.received, roster.leaving, roster.moving
         heard, sent, blobs, rests, faults = _intake.parse(
             reads.table, reads.data, between_frames, most_bytes, _values, *columns
         )
@@ -261,6 +276,7 @@ class Intake:
         if note == RETRYING:
             if shard:
                 self._session(shard).note_retries(rows, blobs, attempt)
+                self._session(shard).notes.permits.note_rests(rows, now)
             return
         if note:
             inventories.count_rows(rows["connection"], now)
@@ -302,6 +318,8 @@ class Intake:
                 return b""
             if crowded and sum(len(payload) for *_, payload in frames) > SMALL_BYTES:
                 raise Overloaded(_CROWDED)
+            unfinished = self._connections.streams.unfinished_bytes(connection)
+            self._connections.uploads.follow(connection, unfinished, bool(frames), self._received)
         except TallyhouseError as error:
             self._connections.reject(connection, error)
             return b""

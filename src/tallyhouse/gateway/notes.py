@@ -21,15 +21,16 @@ from tallyhouse import limits
 from tallyhouse.errors import Invalid, ProtocolError
 from tallyhouse.gateway.epochs import Epochs
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.permits import Permits
 from tallyhouse.gateway.presence.leases import NO_LEASE, Leases
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating.assignments import SeatAssignments
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.notes import SUPERSEDED, checked_amounts
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.frames import decode, frame
+from tallyhouse.wire.frames import BUDGET_PROTOCOL, decode, frame
 from tallyhouse.wire.mesh import SeatNote, job_of, round_key
-from tallyhouse.wire.worker import ACCOUNT_S, NOTED, Note
+from tallyhouse.wire.worker import ACCOUNT_S, NOTE_CHARGES, NOTED, Note, Noted
 
 WINDOW_BYTES = 2 * limits.MIB  # that the leader has yet to answer
 BATCH_BYTES = 128 << 10
@@ -57,7 +58,7 @@ class NoteQueue:
     ) -> None:
         self.busy = False  # it has some to send now
         self._roster, self._outbox, self._epochs, self._assignments = roster, outbox, epochs, assignments
-        self._leases = leases
+        self._leases, self.permits = leases, Permits(roster, outbox, assignments)
         self._waiting: dict[int, dict[Subject, Kept]] = {}  # by job, in turn
         self._sent: deque[Kept] = deque()
         self._doubted: list[Kept] = []  # that the leader has refused
@@ -77,7 +78,7 @@ class NoteQueue:
             try:
                 _check(note)
             except Invalid as error:
-                refused.append((worker, note.serial, str(error)))
+                refused.append((worker, Noted(note.serial, str(error))))
             else:
                 size = len(blobs[index]) + NOTE_BYTES
                 if self._has_room(job_of(key), size):
@@ -85,6 +86,8 @@ class NoteQueue:
                         SeatNote(key, seat, attempt, worker, note),
                         self._roster.backlog.date(worker, now),
                     )
+                    if note.charges and (connection := self._roster.connection_of.get(worker)):
+                        new.name = self._roster.names[connection]
                     self._keep(self._vouched(Kept(new, tag, size, came, is_doubted=True)))
         _tell(self._roster, self._outbox, refused, now)
         self._review()
@@ -136,16 +139,18 @@ class NoteQueue:
         self._review()
         return dict(seats)
 
-    def settle(self, refusals: list[str], now: float) -> None:
-        """The leader's answers to the oldest that were sent, each empty unless it was refused."""
+    def settle(self, noted: list[tuple[str, bool]], now: float) -> None:
+        """The leader's answers to the oldest that were sent."""
         answers = []
-        for why in refusals:
+        for why, has_budget in noted:
             kept = self._sent.popleft()
             self._sent_bytes -= kept.size
+            if kept.note.note.spent:
+                self.permits.note_spend(kept.note.worker, job_of(kept.note.key), has_budget, kept.came)
             if kept.is_doubted and why == SUPERSEDED:
                 self._doubted.append(kept)
             else:
-                answers.append((kept.note.worker, kept.note.note.serial, why))
+                answers.append((kept.note.worker, Noted(kept.note.note.serial, why, has_budget)))
         self._has_news = self._has_told_of_some
         _tell(self._roster, self._outbox, answers, now)
         self._review()
@@ -214,16 +219,18 @@ def refuse_notes(roster: Roster, outbox: Outbox, rows: Column, blobs: list[bytes
     refused = []
     for worker, index in rows[["worker", "word"]].tolist():
         with suppress(ProtocolError):
-            refused.append((worker, _decode(blobs[index]).serial, "this worker was not offered that task"))
+            serial = _decode(blobs[index]).serial
+            refused.append((worker, Noted(serial, "this worker was not offered that task")))
     _tell(roster, outbox, refused, now)
 
 
-def _tell(roster: Roster, outbox: Outbox, answers: list[tuple[int, int, str]], now: float) -> None:
-    """Each answer is a worker, a serial and a refusal."""
+def _tell(roster: Roster, outbox: Outbox, answers: list[tuple[int, Noted]], now: float) -> None:
+    """Each answer is for a worker."""
     by_connection = defaultdict(list)
-    for worker, serial, refusal in answers:
+    for worker, noted in answers:
         if connection := roster.connection_of.get(worker):
-            by_connection[connection].append((serial, refusal))
+            knows_budgets = roster.hellos[connection].up_to >= BUDGET_PROTOCOL
+            by_connection[connection].append(noted if knows_budgets else (noted.serial, noted.refusal))
     if by_connection:
         outbox.send({each: frame(NOTED, encode(told)) for each, told in by_connection.items()}, now)
 
@@ -239,3 +246,7 @@ def _check(note: Note) -> None:
         raise Invalid("a note is either a save or spend")
     limits.check_size("the encoded state", len(note.save or b""), limits.STATE_BYTES)
     note.spent = checked_amounts("the spend", note.spent)
+    limits.check_size("the note", sum(map(len, note.charges.values())), NOTE_CHARGES, "charges")
+    for name, charges in note.charges.items():
+        if name not in note.spent or not all(0 <= charge[-1] < 1e100 for charge in charges):
+            raise Invalid(f"the charges for {name!r:.80} must be from 0 to 1e100, and have a total")

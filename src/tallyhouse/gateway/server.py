@@ -16,6 +16,7 @@ import numpy as np
 from tallyhouse.cluster.mesh import PROBE_S, Mesh
 from tallyhouse.cluster.tasks import linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.config.tokens import id_of
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.crowding import MORE_GATEWAYS, Crowding
@@ -35,6 +36,7 @@ from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
 
 BUSY_READS = 16  # in one step, after which there are sure to be more
 ADRIFT_LOOKS = 4  # in a row with no leader, after which workers are sent elsewhere
+HANDSHAKE_SLICE_S = 0.002  # between turns of the loop, in which updates are read
 RECALL_S = 5.0  # for a follower's answer
 
 log = logging.getLogger(__name__)
@@ -56,6 +58,7 @@ class Server:
         self.mesh.on_view, self.mesh.on_notice, self.mesh.on_closed = self._view, self._notice, self._closed
         self.core = Gateway(config.name, config.secret, self._authorize, random.SystemRandom())
         connections, self.mesh.stalls = self.core.connections, self.core.stalls
+        self.mesh.token_use.connected = lambda: map(id_of, connections.tokens())
         self.mesh.on_succession = lambda _, former: self.core.standbys.note_deposed(former.greeting.to)
         listener = listen_tcp(config.listen(WORKER_PORT), shared=True)
         self.sockets = Sockets(
@@ -83,6 +86,7 @@ class Server:
             if monotonic() >= self._census_at - EARLY_S:
                 self._census_at = next_multiple(CENSUS_S, monotonic())
                 self._send_census()
+            self.sockets.shake_hands()
             if await self._sleep(self._rest_until, began):
                 continue
             pause = self.core.next_step(began) - monotonic()
@@ -100,9 +104,16 @@ class Server:
         return None if self.sockets.busy else self.core.rest_until(began)
 
     async def _sleep(self, end_of: Callable[[float], float | None], began: float) -> bool:
-        """Each update may move the end, or call the sleep off. Returns whether it reached the end."""
+        """Each update may move the end, or call the sleep off. Returns whether it reached the end.
+
+        TLS handshakes get this time, since any in a step would hold up the results that it has read.
+        """
         loop = asyncio.get_running_loop()
         while (end := end_of(began)) and end - monotonic() >= 0.001:
+            if self.sockets.has_handshakes:
+                self.sockets.shake_hands(min(end, monotonic() + HANDSHAKE_SLICE_S))
+                await asyncio.sleep(0)
+                continue
             self._stir.clear()
             timer = loop.call_later(end - monotonic(), self._stir.set)
             await self._stir.wait()
@@ -155,17 +166,19 @@ class Server:
 
     def _step(self) -> tuple[float, int]:
         """Returns when it began, and how many connections it read."""
-        core, sockets, now = self.core, self.sockets, monotonic()
+        core, sockets = self.core, self.sockets
+        core.greet_crowds(monotonic())
+        now = monotonic()
         self._wake.clear()
         self.mesh.stalls.look(now)
         core.relays.stalled_s = self.mesh.stalls.extra_s
         sockets.is_stalling = bool(core.relays.stalled_s)
         self._write()  # a refusal made between steps must not reach its number's next owner
-        reads = sockets.poll(now)
+        reads = sockets.read(now)
         core.queued_since = sockets.queued_since(now, core.awaited_s)
         core.unwelcomed = sockets.unwelcomed
         core.receive(reads, monotonic())
-        for shard, report in core.step(now):
+        for shard, report in core.step_lazily(now):
             self._links[shard].send(report)
         core.send(monotonic(), sockets.backlogged)
         self._admit_stall()
@@ -224,7 +237,9 @@ class Server:
     def _view(self, view: View) -> None:
         self.core.rebalancer.slowness = view.slowness
         self.core.connections.set_nodes(
-            {name: node.address for name, node in view.nodes.items() if not node.leaving}, view.replaced
+            {name: node.address for name, node in view.nodes.items() if not node.leaving},
+            view.replaced,
+            bool(self._config.store(view)),
         )
 
     def _notice(self, group: int, link: Link, notice: Any) -> None:
@@ -238,8 +253,9 @@ class Server:
             if self.core.is_steady(monotonic()):  # or this may have lain unread
                 serving = dict.fromkeys(notice.nodes, monotonic() - GATEWAY_SILENT_S)
                 self.core.hear_of(group, serving)
-            self.core.rebalancer.balance(notice.nodes)
+            self.core.rebalancer.balance(notice.nodes, notice.zones)
             self.core.standbys.note_nodes(notice.nodes, monotonic())
+            self.core.standbys.even_out(notice.nodes, notice.relays, monotonic())
 
     def _closed(self, group: int, link: Link) -> None:
         if self._links.get(group) is link:

@@ -6,7 +6,7 @@ the connection, never from the row, and the ticket's MAC binds that id to the se
 It also binds the shard's epoch, since a forced recovery uses lost rounds' numbers again: see epochs.py. The
 epoch's 16-bit tag takes the place of the MAC's last two bytes, unless it is 0.
 
-Tests hold the C to this module on generated batches, and only tests call it: see journal/rules-in-python.md.
+Tests hold the C to this module on generated batches: see journal/rules-in-python.md.
 """
 
 import hmac

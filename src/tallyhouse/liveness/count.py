@@ -234,6 +234,22 @@ class LiveCount:
                 nodes.setdefault(node, []).append(listing.size)
         return nodes
 
+    def relays_by_node(self, least: int, now: float) -> dict[str, int]:
+        """Of the nodes that have at least so many."""
+        relays = Counter[str]()
+        for (node, _), listing in self._fresh(now).items():
+            relays[node] += listing.census.relays
+        return {node: count for node, count in relays.items() if count >= least}
+
+    def zones_by_node(self, nodes: Collection[str], now: float) -> dict[str, dict[str, int]]:
+        """Live workers on each of these, if there are several zones."""
+        zones = {node: Counter[str]() for node in nodes}
+        for (node, _), listing in self._fresh(now).items():
+            for team in listing.census.teams.values() if node in zones else ():
+                zones[node].update({zone: live for zone, (live, _) in team.zones.items() if live})
+        is_mixed = len(set().union(*zones.values())) > 1
+        return {node: dict(counts) for node, counts in zones.items()} if is_mixed else {}
+
     def _note_moves(self, listing: Listing, now: float) -> None:
         """A link that its relay has left seems only behind. The next gateway judges its workers."""
         others = (each for each in self._fresh(now).values() if each.gateway != listing.gateway)

@@ -1,8 +1,7 @@
 """A round's stored contributor list, as Python objects."""
 
+import struct
 from typing import Any, NamedTuple
-
-import numpy as np
 
 from tallyhouse.model.seal import Detail, KeptValues
 from tallyhouse.values import BLOB, FLOAT, decode
@@ -15,14 +14,15 @@ class Contributor(NamedTuple):
 
 
 def contributors_of(detail: Detail) -> list[Contributor]:
-    rows = detail.rows()
-    workers = map(detail.names.__getitem__, rows["worker"].tolist())
-    return list(map(Contributor, workers, rows["origin"].tolist(), rows["seat"].tolist()))
+    return [Contributor(detail.names[worker], origin, seat) for origin, seat, worker in detail.listed()]
 
 
 def kept_values(kept: KeptValues) -> list[Any]:
-    blobs = iter(kept.blobs)
-    floats, ints = np.frombuffer(kept.words, "<f8").tolist(), np.frombuffer(kept.words, "<i8").tolist()
+    count = len(kept.words) // 8
+    floats = struct.unpack_from(f"<{count}d", kept.words)
+    if kept.kinds.count(FLOAT) == len(kept.kinds) == count:
+        return list(floats)
+    blobs, ints = iter(kept.blobs), struct.unpack_from(f"<{count}q", kept.words)
     return [
         decode(next(blobs)) if kind == BLOB else as_float if kind == FLOAT else as_int
         for kind, as_float, as_int in zip(kept.kinds, floats, ints, strict=True)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from tallyhouse import values
 from tallyhouse.aggregates import Aggregate, Fields, TopK, Values
 from tallyhouse.errors import Invalid
-from tallyhouse.model.contributors import contributors_of, kept_values
+from tallyhouse.model.contributors import kept_values
 from tallyhouse.model.job import encode_input
 from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.question import hashes_of_input, is_seal_of
@@ -26,8 +26,10 @@ from tallyhouse.model.seal import (
     KeptValues,
     SealRecord,
     digest_of,
+    encoded,
     name_lines,
     name_mark,
+    status_of,
 )
 from tallyhouse.values import Scored
 
@@ -67,6 +69,8 @@ def summary(seal: SealRecord, aggregate: Aggregate, value: Any = None) -> dict[s
     shown.update(zip(_FACTS, _facts_of(seal), strict=True))
     if seal.panel:
         shown |= {"panel": msgspec.to_builtins(seal.panel), "short_tags": seal.short_tags}
+    if source := seal.source:
+        shown["source"] = {**msgspec.structs.asdict(source), "digest": source.digest.hex()}
     shown["digest"] = seal.digest.hex()
     return shown
 
@@ -88,7 +92,7 @@ def export(
         **summary(seal, aggregate, value),
         "cluster": seal.cluster,
         "aggregate": aggregate,
-        "record": _in_base64(seal),
+        "record": base64.b64encode(encoded(seal)).decode(),
     }
     if asked is not None:
         line["input"] = values.to_json(values.decode(asked))
@@ -104,12 +108,12 @@ def _in_base64(stored: Struct) -> str:
 
 
 def contributions(detail: Detail) -> list[Contribution]:
-    ids = detail.rows()["worker"].tolist()
-    kept = [UNSET] * len(ids) if detail.values is None else values.to_json(kept_values(detail.values))
-    return [
-        Contribution(worker, f"{id:016x}", origin, seat, value)
-        for (worker, origin, seat), id, value in zip(contributors_of(detail), ids, kept, strict=True)
-    ]
+    names = detail.names
+    listed = [Contribution(names[id], f"{id:016x}", origin, seat) for origin, seat, id in detail.listed()]
+    if detail.values is not None:
+        for each, value in zip(listed, values.to_json(kept_values(detail.values)), strict=True):
+            each.value = value
+    return listed
 
 
 def verify(line: Any) -> list[str]:
@@ -266,7 +270,7 @@ def _check_counts(seal: SealRecord) -> None:
     _check(
         seal.floor <= seal.quorum <= max(seal.floor, base), "the quorum does not fit the floor and the seats"
     )
-    status = "complete" if seal.fresh >= seal.quorum else "partial" if seal.fresh >= seal.floor else "short"
+    status = status_of(seal.fresh, seal.floor, seal.quorum, seal.source)
     _check(seal.status == status, f"the status is {seal.status}, and the counts make it {status}")
 
 

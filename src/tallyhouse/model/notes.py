@@ -1,8 +1,10 @@
 """What travels beside a task: its input's `meta`, its saved state, and what it has spent."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from numbers import Integral, Real
+
+from msgspec import Struct
 
 from tallyhouse import limits, values
 from tallyhouse.errors import Invalid
@@ -13,6 +15,15 @@ Meta = dict[str, str]
 MOST_AMOUNT = 2**63 - 1  # a whole total past this goes on as a float
 SUPERSEDED = "another worker has had its seat, and has saved since"  # why a save is refused
 NO_SLOT = b"The task is waiting for a slot."  # a RETRYING row with this text tells of no new error
+
+
+class SeatSpend(Struct, array_like=True, gc=False):
+    """Some of what one worker has spent on one seat."""
+
+    round: int
+    seat: int
+    worker: str
+    amounts: Amounts
 
 
 def checked_meta(meta: object) -> Meta:
@@ -30,15 +41,6 @@ def checked_meta(meta: object) -> Meta:
 
 def meta_bytes(meta: Mapping[str, str] | None) -> int:
     return sum(len(name.encode()) + len(text.encode()) for name, text in meta.items()) if meta else 0
-
-
-def encode_state(state: object) -> bytes:
-    try:
-        data = values.encode(state)
-    except TypeError as error:
-        raise Invalid(f"the state cannot be saved: {error}") from None
-    limits.check_size("the encoded state", len(data), limits.STATE_BYTES)
-    return data
 
 
 def checked_amounts(what: str, amounts: object) -> Amounts:
@@ -67,7 +69,25 @@ def sound_amounts(what: str, amounts: object) -> tuple[Amounts, str]:
 
 
 def added(totals: Amounts, more: Amounts) -> Amounts:
-    return totals | {name: _stored(totals.get(name, 0) + amount) for name, amount in more.items()}
+    totals = totals.copy()
+    for name, amount in more.items():
+        totals[name] = _stored(totals.get(name, 0) + amount)
+    return totals
+
+
+def by_worker(parts: Iterable[SeatSpend]) -> dict[tuple[int, int], dict[str, Amounts]]:
+    """Their totals, by round and seat and then by worker."""
+    totals: dict[tuple[int, int], dict[str, Amounts]] = {}
+    for part in parts:
+        if (spenders := totals.get(seat := (part.round, part.seat))) is None:
+            totals[seat] = {part.worker: part.amounts}
+        else:
+            spenders[part.worker] = added(spenders.get(part.worker, {}), part.amounts)
+    return totals
+
+
+def total_of(amounts: Iterable[float]) -> float:
+    return _stored(sum(amounts))
 
 
 def describe(amount: float) -> str:

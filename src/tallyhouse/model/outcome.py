@@ -5,7 +5,10 @@ Below FIRST_CODE it is a receipt, and the number is the round that holds the con
 
 from enum import IntEnum
 
+from tallyhouse.limits import ROUNDS
+
 FIRST_CODE = 0xFFFFFF00
+assert ROUNDS < FIRST_CODE
 
 
 class Code(IntEnum):
@@ -45,5 +48,5 @@ class Code(IntEnum):
 
 
 LAST_FAILURE = Code.ROUND_FULL.value  # NumPy is slow to compare with an enum, so hot code uses `.value`
-BLAMELESS = Code.ABSTAINED, Code.ROUND_FULL  # failures that earn a worker no strike
 SIZE_REFUSALS = Code.TOO_LARGE, Code.ROUND_FULL  # a round that gave one is not complete
+BLAMELESS = Code.ABSTAINED, *SIZE_REFUSALS  # no strike, or rounds would be complete on the terse workers

@@ -6,11 +6,14 @@ from collections.abc import Collection
 
 from msgspec.msgpack import encode
 
-from tallyhouse import values
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
+from tallyhouse import limits, values
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version, encode_input
+from tallyhouse.model.large_inputs import hash_of_large
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.source import hash_with_source
 
 HASH_BYTES = 16
+INPUT_SUMMARY = b"i"  # of a stored input, before the hash that it would have if it were not
 
 
 def short_hash(*parts: object) -> bytes:
@@ -19,6 +22,8 @@ def short_hash(*parts: object) -> bytes:
 
 def hash_of_input(data: bytes) -> bytes:
     """Two orders of a dict's keys are the same input. It can take 200 ms, so an input's sender does it."""
+    if (stub := values.stored_value(data)) and stub.summary and stub.summary.startswith(INPUT_SUMMARY):
+        return stub.summary.removeprefix(INPUT_SUMMARY)
     return short_hash(values.canonical(data))
 
 
@@ -27,9 +32,23 @@ def hashes_of_input(data: bytes) -> tuple[bytes, bytes]:
 
     That is the raw one, or if its NaNs are plain already, the one with the sign that arithmetic gives them.
     """
+    if len(data) > limits.INPUT_BYTES:  # which no earlier release took
+        return hash_of_large(data)[:HASH_BYTES], b""
     plain = values.with_nans_as(math.nan, data)
+    if plain is data:
+        return hash_of_input(data), b""
     raw = values.with_nans_as(-math.nan, data) if plain == data else data
     return hash_of_input(plain), b"" if plain == raw else hash_of_input(raw)
+
+
+def key_of(input: object) -> str:
+    """A key from an input's content: the one that `tallyhouse submit` gives a record without `--key`."""
+    return key_of_encoded(encode_input(input))
+
+
+def key_of_encoded(data: bytes) -> str:
+    """Stored keys are these, so it must not change."""
+    return hashlib.sha256(values.canonical(data)).hexdigest()[:16]
 
 
 def question_of(input_hash: bytes, key: str | None, version: str | None) -> bytes:
@@ -56,6 +75,12 @@ def is_seal_of(seal: SealRecord, key: str | None, *hashes: bytes) -> bool:
 
     A seal from before format 4 may have a question of format 1, which cannot be checked from a hash.
     """
+    if not seal.source and seal.question == question_of(hashes[0], key, seal.version):  # as nearly all are
+        return seal.key == key
+    if seal.source and seal.source.withheld:  # it was never given the input
+        return seal.key == key
+    if seal.source:
+        hashes = tuple(hash_with_source(each, seal.source.round) for each in hashes)
     is_old = key is not None and seal.aggregate_hash is None
     return seal.key == key and (
         is_old or any(_asks(seal.question, each, key, seal.version) for each in hashes)
@@ -73,8 +98,8 @@ def _asks(question: bytes, input_hash: bytes, key: str | None, version: str | No
 
 def lost_round(seal: SealRecord) -> str:
     return (
-        f"round {seal.round} of {seal.job!r} was lost in a forced recovery, and its number went to another "
-        "input; submit it again"
+        f"round {seal.round} of {seal.job!r} was lost in a forced recovery or a restore, and its number "
+        "went to another input; submit it again"
     )
 
 

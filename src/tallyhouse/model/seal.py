@@ -1,20 +1,23 @@
 """The unchangeable record of a round, and its contributor list."""
 
 import hashlib
-from collections.abc import Iterable
-from typing import Literal
+from collections.abc import Iterable, Iterator
+from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from tallyhouse.formats.older import Since, marked_places
 from tallyhouse.limits import RESULT_BYTES
 from tallyhouse.model._packing import unpack
 from tallyhouse.model.job import UNDECIDED
+from tallyhouse.model.packing_rules import ROW
 
 Status = Literal["complete", "partial", "short"]
 ClosedBy = Literal["quorum", "deadline", "decided", "exhausted", "cancelled"]
+Withheld = Literal["short", "cancelled", "withdrawn", "expired", "no_input", "too_large"]
 SEAT_STATES = ("fresh", "owed", "silent", "failed", "unoffered")
 CONTRIBUTOR = np.dtype([("origin", "<u4"), ("seat", "<u4"), ("worker", "<u8")])
 SERIAL_BITS = 20  # a worker's id is a gateway's random prefix, then a serial number
@@ -34,6 +37,15 @@ class TagSeats(Struct, frozen=True, kw_only=True):
     unoffered: int
     eligible: int  # when it sealed
     interrupted: int = 0  # failed seats that used up their attempts partly on workers that were lost
+
+
+class SourceRound(Struct, frozen=True, array_like=True, gc=False):
+    """The round that a following job's round is about."""
+
+    round: int
+    status: Status
+    digest: bytes
+    withheld: Withheld | None = None  # why no worker was asked about it: see model/source.py
 
 
 class SealRecord(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
@@ -86,6 +98,9 @@ class SealRecord(Struct, frozen=True, kw_only=True, array_like=True, gc=False):
     benched: int = 0  # matching live workers that were benched or draining, if it lacked workers as it sealed
     stuck: int = 0  # likewise, those whose every slot held a task past its deadline
     disrupted: bool = False  # it was short at its deadline, and the cluster had a fault while it was open
+    # A seal of format 9 ends here, and so does a later one that has no use for the rest: see `encoded`.
+    most_seats: Annotated[int, Since(10)] = 0  # the job's fan-out, if `fanout` is of only some of its waves
+    source: Annotated[SourceRound | None, Since(10)] = None  # of a following job
 
     @property
     def short_tags(self) -> list[str]:
@@ -115,6 +130,16 @@ _FORMAT_4_END = SealRecord.__struct_fields__.index("benched") - 1
 _FORMAT_1_DEFAULTS = SealRecord.__struct_defaults__[1:]
 _FORMAT_3_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_3_END - _DIGEST_AT :]
 _FORMAT_4_DEFAULTS = _FORMAT_1_DEFAULTS[_FORMAT_4_END - _DIGEST_AT :]
+_LATER_DEFAULTS = {
+    end: SealRecord.__struct_defaults__[end - _DIGEST_AT :] for end in marked_places(SealRecord)
+}
+
+
+def status_of(fresh: int, floor: int, quorum: int, source: SourceRound | None) -> Status:
+    """A follower's is never better than its source's."""
+    if fresh < floor:
+        return "short"
+    return "complete" if fresh >= quorum and (source is None or source.status == "complete") else "partial"
 
 
 def reference_to(result_hash: bytes) -> bytes:
@@ -153,10 +178,26 @@ def digested(seal: SealRecord) -> bytes:
             stored = stored[:-1]
     elif stored[_FORMAT_4_END:] == _FORMAT_4_DEFAULTS:
         stored = stored[:_FORMAT_4_END]
+    else:
+        stored = stored[: _used_length(fields) - 1]
     return msgspec.msgpack.encode(stored)
 
 
-class KeptValues(Struct, array_like=True):
+def encoded(seal: SealRecord) -> bytes:
+    """As it is stored and exported. Replicas compare these bytes, so an old entry must give its old ones."""
+    fields = msgspec.structs.astuple(seal)
+    return msgspec.msgpack.encode(fields[: _used_length(fields)])
+
+
+def _used_length(fields: tuple[object, ...]) -> int:
+    """That of the earliest format, from 9 on, that has every field which is set."""
+    for end, defaults in _LATER_DEFAULTS.items():
+        if fields[end:] == defaults:
+            return end
+    return len(fields)
+
+
+class KeptValues(Struct, array_like=True, gc=False):
     """Each contributor's value, in the contributors' order."""
 
     kinds: bytes  # one byte each
@@ -172,7 +213,7 @@ class KeptValues(Struct, array_like=True):
 VALUES_APART = KeptValues(_APART, b"", [])
 
 
-class Trail(Struct, array_like=True):
+class Trail(Struct, array_like=True, gc=False):
     """What became of each seat of a round that keeps its values. Seats are wire.bitmaps."""
 
     times: bytes = b""  # for each seat, in 32 bits: 1 more than the milliseconds to its last answer, or 0
@@ -183,7 +224,7 @@ class Trail(Struct, array_like=True):
     failures: list[tuple[int, int, int]] = []  # each failed seat, with a worker that failed it and the code
 
 
-class Detail(Struct, array_like=True):
+class Detail(Struct, array_like=True, gc=False):
     packed: bytes
     values: KeptValues | None = None
     names: dict[int, str] = {}  # filled in when read
@@ -194,8 +235,11 @@ class Detail(Struct, array_like=True):
     def workers(self) -> list[int]:
         """Those whose names it needs."""
         failed = [worker for _, worker, _ in self.trail.failures] if self.trail else []
-        workers: list[int] = self.rows()["worker"].tolist()
-        return workers + failed
+        return [worker for _, _, worker in self.listed()] + failed
+
+    def listed(self) -> Iterator[tuple[int, int, int]]:
+        """Each contributor's origin, seat and worker. For a few, this is far quicker than `rows`."""
+        return ROW.iter_unpack(unpack(self.packed))
 
     def rows(self) -> NDArray[np.void]:
         return np.frombuffer(unpack(self.packed), CONTRIBUTOR)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from fractions import Fraction
 
 from msgspec import Raw, Struct
 from msgspec.msgpack import decode
@@ -12,7 +13,7 @@ from tallyhouse.errors import Invalid
 
 
 class Lead(Struct, frozen=True, tag="lead", forbid_unknown_fields=True):
-    """Each `Vote`'s winner is at least so many votes ahead of the next choice."""
+    """Each `Vote`'s winner is at least so many votes ahead of the next choice, counting their weights."""
 
     votes: int
 
@@ -60,7 +61,9 @@ def is_met(until: Until, aggregate: Aggregate, result: bytes) -> bool:
         counts = (
             [*part.read(own, {}).counts.values(), 0, 0] for part, own in leaves if isinstance(part, Vote)
         )
-        return all(first - second >= until.votes for first, second, *_ in counts)
+        return all(
+            Fraction(repr(first)) - Fraction(repr(second)) >= until.votes for first, second, *_ in counts
+        )
     return all(decode(own) <= until.most for part, own in leaves if isinstance(part, Stats))
 
 

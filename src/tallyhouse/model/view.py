@@ -4,6 +4,8 @@ from collections.abc import Container, Mapping
 
 from msgspec import Struct
 
+from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats
+
 CATALOG = 0  # the catalog's group number; shards count from 1
 GROUPS = 1024  # as many as a ticket can name
 BALANCER_TRIES = 8  # to get a second link to another node. A balancer may choose by the caller's address.
@@ -12,6 +14,7 @@ BALANCER_TRIES = 8  # to get a second link to another node. A balancer may choos
 FRONT_PORT = 0
 HTTP_PORT = 1
 WORKER_PORT = 2
+STORE_PORT = 3
 REPLICA_PORT = 10  # for all of its groups
 PORTS = REPLICA_PORT + 1
 WATCHER = GROUPS  # what a caller of that port names in place of a group, to reach the node's watcher
@@ -22,6 +25,7 @@ class NodeInfo(Struct, frozen=True):
     replicas: bool = True  # False for a node that holds gateways only
     leaving: bool = False  # being removed: its workers and replicas move away
     joined: int = 0  # as in its node.toml, and higher than that of any earlier node of its name
+    zone: str = ""  # the nodes of one zone may all be lost at once
 
 
 class View(Struct, frozen=True):
@@ -36,11 +40,23 @@ class View(Struct, frozen=True):
     joining: dict[int, list[str]] = {}  # by group: the nodes that are taking the retiring ones' places
     born: dict[int, int] = {}  # by added shard: the version that laid it out. A number can be used again.
     former: dict[str, list[str]] = {}  # by name: the addresses of nodes that have left
+    formats: Formats = UNKNOWN_FORMATS  # in force. A view has them from its first change on.
+    # None for never, the default, since each move copies history: see journal/replacing-dead-nodes.md.
+    replace_after: float | None = None  # seconds for which a node may be dead before its replicas move
+    # None for no limit, the default, since only the operator knows the teams: see journal/bounded-disks.md.
+    team_max_bytes: int | None = None  # of history, for each team
+    full_teams: list[str] = []  # that have as much, and so may open no round
+    store: str = ""  # for large values: see config/store.py
 
     @property
     def replaced(self) -> dict[str, list[str]]:
         """`former`, for the names that are in use again."""
         return {name: addresses for name, addresses in self.former.items() if name in self.nodes}
+
+    @property
+    def zones(self) -> dict[str, str]:
+        """By node, for those that have one."""
+        return {name: info.zone for name, info in self.nodes.items() if info.zone}
 
     def holders(self, group: int) -> list[str]:
         """The nodes that run a replica of this group."""

@@ -1,7 +1,6 @@
 """The front's process: the clients' listener and the HTTP one, over one router."""
 
 import asyncio
-import signal
 from contextlib import closing
 
 from tallyhouse.cluster.mesh import Mesh
@@ -25,7 +24,7 @@ async def main(config: NodeConfig, stop: asyncio.Event) -> None:
         web.cut_revoked()
 
     mesh.on_view, mesh.on_succession = cut_revoked, clients.tell_of_leader
-    signal.signal(signal.SIGCONT, lambda *_: web.site.stalls.note())  # however brief the stop
+    mesh.token_use.connected = lambda: clients.token_ids() | web.token_ids()
     http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)
     with closing(server), closing(http):

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from string import ascii_lowercase
 from time import monotonic
-from typing import Self
+from typing import BinaryIO, Self
 
 import psutil
 from msgspec.structs import replace
@@ -24,7 +24,7 @@ from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import NodeConfig, load_node
 from tallyhouse.config.profile import load_profile, write_profile
 from tallyhouse.errors import Conflict, Invalid, NotFound, Unavailable
-from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, WORKER_PORT
+from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, STORE_PORT, WORKER_PORT
 from tallyhouse.node.lock import locked
 from tallyhouse.node.ports import PortBlock, free_block
 from tallyhouse.node.process import TITLE
@@ -34,14 +34,20 @@ TERMINATE_S = 40.0
 POLL_S = 0.01
 
 
+def start_serving(
+    folder: Path, stdin: BinaryIO, out: BinaryIO, environment: dict[str, str]
+) -> subprocess.Popen[bytes]:
+    command = [sys.executable, "-P", "-m", "tallyhouse", "serve", str(folder)]
+    return subprocess.Popen(command, stdin=stdin, stdout=out, stderr=out, process_group=0, env=environment)
+
+
 class _Node:
     """One run of `tallyhouse serve`, which cannot outlive this process."""
 
-    def __init__(self, folder: Path, log: Path) -> None:
-        command = [sys.executable, "-P", "-m", "tallyhouse", "serve", str(folder)]
+    def __init__(self, folder: Path, log: Path, environment: dict[str, str]) -> None:
         near, self._lifeline = os.pipe()
         with open(near, "rb") as stdin, log.open("ab") as out:
-            self.process = subprocess.Popen(command, stdin=stdin, stdout=out, stderr=out, process_group=0)
+            self.process = start_serving(folder, stdin, out, os.environ | environment)
             # When the pipe's other end closes, the kernel kills the group, even if it is paused.
             fcntl.fcntl(stdin, fcntl.F_SETOWN, -self.process.pid)
             fcntl.fcntl(stdin, fcntl.F_SETSIG, signal.SIGKILL)
@@ -77,7 +83,10 @@ class LocalCluster:
         tls: bool = False,
         shards: int | None = None,
         gateways: int | None = None,
+        zones: dict[str, str] | None = None,
+        store: str = "",
     ) -> None:
+        self.environment: dict[str, str] = {}  # added to that of each node that starts
         self._nodes: dict[str, _Node] = {}
         with contextlib.ExitStack() as cleanup:
             if dir is None:
@@ -89,7 +98,15 @@ class LocalCluster:
                 for block in blocks.values():
                     cleanup.callback(block.close)
                 addresses = {name: block.address for name, block in blocks.items()}
-                init_cluster(self.dir, addresses, tls=tls or None, shards=shards, gateways=gateways)
+                init_cluster(
+                    self.dir,
+                    addresses,
+                    tls=tls or None,
+                    shards=shards,
+                    gateways=gateways,
+                    zones=zones,
+                    store=store,
+                )
             self.names = list(load_profile(self.dir / "admin.toml").nodes)
             for config in map(self.config, self.names):
                 if resumed:
@@ -154,7 +171,7 @@ class LocalCluster:
         return name in self._nodes and self._nodes[name].running
 
     def pids(self, name: str) -> dict[str, int]:
-        """By name: supervisor, watcher, porter, front, gateway-N and replica-N. Empty if it is down."""
+        """By name: supervisor, watcher, porter, front, store, gateway-N and replica-N, if it is up."""
         if not self.running(name):
             return {}
         pids = {"supervisor": self._nodes[name].process.pid}
@@ -173,7 +190,7 @@ class LocalCluster:
     def restart(self, name: str) -> None:
         """Start a node, killing it first if it is running. Does not wait for it."""
         self.kill(name)
-        self._nodes[name] = _Node(self.folder(name), self.log(name))
+        self._nodes[name] = _Node(self.folder(name), self.log(name), self.environment)
 
     def pause(self, name: str) -> None:
         self._node(name).signal(signal.SIGSTOP)
@@ -199,7 +216,8 @@ class LocalCluster:
         mesh = Mesh(self.config(self.names[0]), "front")
         following = asyncio.create_task(mesh.run())
         configs = [self.config(name) for name in self._nodes]
-        ports = [each.listen(offset) for each in configs for offset in (FRONT_PORT, HTTP_PORT, WORKER_PORT)]
+        offsets = FRONT_PORT, HTTP_PORT, WORKER_PORT, STORE_PORT
+        ports = [each.listen(offset) for each in configs for offset in offsets]
         try:
             while True:
                 self._check_running()

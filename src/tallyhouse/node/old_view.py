@@ -5,9 +5,22 @@ nodes, but serves no client and removes no file for it. It gives it only to a no
 also on trial.
 """
 
+import logging
+import shutil
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from tallyhouse.catalog.service import CatalogService
+from tallyhouse.config.files import write_file
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.node.sweep import has_foreign_log
+from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.store import Store
+
+log = logging.getLogger(__name__)
 
 
 def judge_old_view(config: NodeConfig) -> None:
@@ -17,10 +30,36 @@ def judge_old_view(config: NodeConfig) -> None:
 
 
 def trust_old_view(config: NodeConfig) -> None:
-    """On an operator's word. Without it, a cluster that has lost its catalog could not be told to recover."""
+    """Lets an admin order a recovery, which a cluster that has lost its catalog's majority needs.
+
+    The view stays on trial until that gives the catalog a leader. Its revocations may be wrong,
+    so the admin's token is checked against this node's replica of the catalog.
+    """
     judge_old_view(config)
-    if not config.requires_checksum:
-        end_trial(config, config.view())
+    if config.requires_checksum:
+        return
+    if (revoked := _logged_revocations(config)) is None:
+        log.warning("this node has no sound log of the catalog, so `recover` needs a node that has one")
+    else:
+        write_file(config.logged_revocations, msgspec.json.encode(revoked))
+
+
+def _logged_revocations(config: NodeConfig) -> list[str] | None:
+    """With those that may not have committed. Opening a log may mend it, so this reads a copy."""
+    if not config.log(CATALOG).exists():
+        return None
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory() as marks:
+        shutil.copytree(config.log(CATALOG), scratch, dirs_exist_ok=True)
+        folders = DiskFolder(Path(scratch)), DiskFolder(Path(marks))
+        stored = Store(*folders, config.cluster, CATALOG, config.name).open()
+    service = CatalogService()
+    if stored.snapshot:
+        service.restore(stored.snapshot.data, 0.0)
+    for entry in stored.entries:
+        if entry.data is not None:
+            service.apply(entry.data, 0.0)
+    view = service.catalog.stored.view
+    return view.revoked if view.nodes and not stored.damage else None
 
 
 def end_trial(config: NodeConfig, latest: View) -> bool:

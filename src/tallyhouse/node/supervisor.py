@@ -18,7 +18,7 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.gateway import server as gateway
 from tallyhouse.gateway.crowding import FIRST_GATEWAYS, MORE_GATEWAYS
-from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, WORKER_PORT
+from tallyhouse.model.view import FRONT_PORT, HTTP_PORT, REPLICA_PORT, STORE_PORT, WORKER_PORT
 from tallyhouse.node import front, porter, watcher
 from tallyhouse.node.binding import choose_host
 from tallyhouse.node.children import Children
@@ -30,11 +30,12 @@ from tallyhouse.node.ports import check_free
 from tallyhouse.node.process import Main, keep_one_arena
 from tallyhouse.replica import server as replica
 from tallyhouse.storage.folder import MemoryFolder, sync_path
+from tallyhouse.store import server as store
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 SIGNALS = {*STOP_SIGNALS, signal.SIGCHLD, watcher.VIEW_SAVED, watcher.VIEW_REPLACED, MORE_GATEWAYS}
 # Workers move while leaders can still answer them.
-STOP_ORDER = "gateway", "replica", "porter", "front", "watcher"
+STOP_ORDER = "gateway", "replica", "porter", "front", "store", "watcher"
 IDLE_S = 60.0
 LOOK_UP_AGAIN_S = 2.0
 
@@ -84,6 +85,7 @@ def _wanted(config: NodeConfig, gateways: int) -> dict[str, Main]:
         **{f"replica-{group}": numbered(serve_group, group) for group in _groups(config)},
         **{f"gateway-{index}": numbered(serve_workers, index) for index in range(gateways)},
         "front": front.main,
+        "store": store.main,
         "watcher": watcher.main,
     }
 
@@ -147,7 +149,7 @@ def _choose_address(config: NodeConfig) -> bool:
             log.warning("%s; it will try again, unless you set `listen` in node.toml", error)
             if signal.sigtimedwait(STOP_SIGNALS, LOOK_UP_AGAIN_S):
                 return False
-    for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, REPLICA_PORT:
+    for offset in FRONT_PORT, HTTP_PORT, WORKER_PORT, STORE_PORT, REPLICA_PORT:
         check_free(*config.listen(offset))
     return True
 

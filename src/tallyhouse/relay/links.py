@@ -16,9 +16,10 @@ from dataclasses import dataclass, field
 from random import Random
 
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES
 from tallyhouse.timers import GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
@@ -43,6 +44,7 @@ class Link:
     outbox: list[bytes]  # the owner takes them once it has connected
     splitter: Splitter = field(default_factory=lambda: Splitter(limits.LINK_FRAME_BYTES))
     hedge_at: float = math.inf
+    token: str = ""  # that it was dialled with
     node: str | None = None  # from its welcome
     heard: float = -math.inf
     deposed_at: float = -math.inf  # when the standby last said that its node was
@@ -71,7 +73,7 @@ class Links:
         self.refusal: TallyhouseError | None = None  # most nodes have refused this relay for good
         self.counters: Counter[str] = Counter()
         self.dialer = Dialer(nodes, rng, now)
-        self._hello = frame(LINK, encode(hello))
+        self._hello = hello
         self._moving = False  # the standby was dialled in order to move to it
         self._twins = 0  # standbys in a row that a load balancer has sent to the active link's node
         self._patience_s = LEAST_PATIENCE_S
@@ -163,7 +165,17 @@ class Links:
         if self.active and self.active.node in nodes and teller is self.standby:
             self.active.deposed_at = self._pinged = now
 
+    def use_token(self, token: str) -> None:
+        """For the links that it dials from now on."""
+        if token != self._hello.token:
+            self._hello, self.refusal = replace(self._hello, token=token), None
+            self.dialer.forget_refusals()
+
     def fail(self, link: Link, why: TallyhouseError, now: float) -> None:
+        if (
+            isinstance(why, Unauthorized) and link.token != self._hello.token
+        ):  # it says nothing of the new one
+            why = Unavailable(str(why))
         if link is self.active:
             self.active = None
             self.dialer.avoid = ""
@@ -206,9 +218,10 @@ class Links:
         if any(link.dial.node == dial.node for link in self._overtaken):  # it has yet to answer the last
             self._redial(Overtaken(), now)
         else:
-            self.standby = Link(
-                dial, now + dial.connect_s + dial.patience_s, [self._hello], hedge_at=now + HEDGE_S
-            )
+            standby_for = self.active.node if self.active and not self._moving else None
+            hello = frame(LINK, encode(replace(self._hello, standby_for=standby_for or "")))
+            give_up_at = now + dial.connect_s + dial.patience_s
+            self.standby = Link(dial, give_up_at, [hello], hedge_at=now + HEDGE_S, token=self._hello.token)
             self.to_open.append(self.standby)
 
     def _switch_at(self, active: Link, standby: Link) -> float:

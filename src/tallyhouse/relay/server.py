@@ -194,9 +194,10 @@ class RelayServer:
         if link.node or monotonic() - self._complained_at > COMPLAINT_GAP_S:
             self._complained_at = monotonic()
             log.warning("gave up its link to node %r: %s", link.dial.node, why)
-        with suppress(TallyhouseError):  # nodes that have all moved, or have a new CA, need a new profile
+        with suppress(TallyhouseError):  # new addresses, a new CA or a new token come in a new profile
             self._profile = load_profile(self._source)
             self.core.links.dialer.profile = self._profile.nodes
+            self.core.links.use_token(self._profile.token)
         if self.core.links.refusal:
             self.stopping.set()
 

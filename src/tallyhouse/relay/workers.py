@@ -89,7 +89,7 @@ class Workers:
         self._tasks = Tasks(self._rows, self._done, self._received, *flags, self._detector.heard)
         self._streams = Streams(size, PARTIAL_BYTES)  # of every connection
         # A view lends its memory far more quickly than an array. Moving is a way of draining.
-        parsed = self._done, self._received, self._draining, self._draining, self._detector.delays.stamps
+        parsed = self._done, self._received, self._draining, self._draining
         self._parsed = [each.data for each in parsed]
         self._between_frames = self._streams.between_frames.data
         self._serials: dict[int, bytes] = {}  # of each worker's JOIN on the active link

@@ -81,6 +81,7 @@ class Anchor:
         self._path, self._owner, self._stood_still = path, owner, stood_still
         self._boot, self._shift = boot_id(), namespace_shift()
         self._saved = saved = _load(path, owner, self._shift)
+        self.last_ran = saved.clock + saved.stood_still  # within a second, if rounds were open
         now = time.monotonic()
         is_same_boot = saved.boot == self._boot
         self._was_current = is_same_boot and saved.is_current

@@ -28,7 +28,7 @@ class Replica(Protocol):
 
 
 class PurgingService(Service, Protocol):
-    needs_purge: bool  # the files of the log may hold a job that the state has forgotten
+    needs_purge: bool  # the files of the log may hold a forgotten job, or an earlier format
 
 
 class App:

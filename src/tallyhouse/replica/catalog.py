@@ -1,22 +1,27 @@
 """Group 0's application: the catalog's state, and the live count that every one of its replicas keeps."""
 
 import random
+from contextlib import suppress
 from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
 
-from tallyhouse.catalog.commands import Adopt, Command, Listing, ListUnsettled, OfferView
+from tallyhouse.catalog.commands import Adopt, Command, CountDown, Listing, ListUnsettled, OfferView
+from tallyhouse.catalog.expiry import Expiries
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.config.profile import PROFILES
 from tallyhouse.consensus.ballot import EPOCH_SHIFT, epoch
+from tallyhouse.errors import Conflict, Unavailable
+from tallyhouse.formats.numbers import OWN_RELEASE, UNKNOWN_FORMATS, Formats, Release
 from tallyhouse.liveness.count import LiveCount
 from tallyhouse.liveness.listing import DESERTED_S
 from tallyhouse.model.teams import Viewer
 from tallyhouse.model.view import View
 from tallyhouse.replica.app import App, Replica
-from tallyhouse.wire.api import CountLive, ReadView, TokenInfo
+from tallyhouse.rounds.leading.seating.homes import LEAST_RELAYS
+from tallyhouse.wire.api import CountLive, FinalizeUpgrade, ListTokens, ReadView, TokenInfo
 from tallyhouse.wire.calls import ReadEvents, ReplicaStatus
 from tallyhouse.wire.census import LiveWorkers
 from tallyhouse.wire.mesh import ChoreTime, NewView, WorkerCounts
@@ -40,10 +45,12 @@ class CatalogApp(App):
         super().__init__(replica)
         self.service = CatalogService()
         self._count = LiveCount(monotonic(), not replica.config.founding(replica.group).exists())
+        self._expiries = Expiries(monotonic())
         self._opened: dict[Link, float] = {}
         self._chores_s: dict[Link, float] = {}
         self._told: View = self.service.catalog.stored.view
         self._adopting: tuple[int, int] | None = None  # the term and version last proposed
+        self._formats_term: int | None = None  # in which it proposed the cluster's first formats
         self._offered = self._told
         self._may_impose = replica.config.requires_checksum  # or its view may be another cluster's
         self._unsettled: set[tuple[int, str]] = set()  # ids and states, when last asked
@@ -57,9 +64,11 @@ class CatalogApp(App):
         while True:
             await next_beat(TICK_S)
             now = self._tick()
-            if self.leading is not None and now - crowded >= CROWD_S:
+            if now - crowded >= CROWD_S:
                 crowded = now
-                self._send_crowd(now)
+                self._count_down(now)
+                if self.leading is not None:
+                    self._send_crowd(now)
 
     def opened(self, link: Link) -> None:
         self._opened[link] = monotonic()
@@ -90,10 +99,17 @@ class CatalogApp(App):
             self._offered = call.view
             return None
         self._adopt()
+        if isinstance(call, FinalizeUpgrade):
+            await self.through_log(lambda done: self.service.submit(ReadView(), done))
+            self._check_all_read(call.formats)
         if isinstance(call, ReadEvents):
             await self.through_log(lambda done: self.service.submit(ReadView(), done))
             return self.service.catalog.audit.events
-        return await self.through_log(lambda done: self.service.submit(call, done))
+        reply = await self.through_log(lambda done: self.service.submit(call, done))
+        if isinstance(call, ListTokens):
+            left = self._expiries.left(monotonic())
+            return [replace(token, expires_in=left.get(token.id, token.expires_in)) for token in reply]
+        return reply
 
     def describe(self, status: ReplicaStatus, viewer: Viewer) -> None:
         now = monotonic()
@@ -102,6 +118,7 @@ class CatalogApp(App):
             {link.greeting.node for link in links if link.greeting.role == "gateway"}
         )
         status.chores_s = {link.greeting.node: seconds for link, seconds in self._chores_s.items()}
+        status.releases, status.formats = self._releases(), self.service.catalog.stored.formats
 
     def flush(self) -> None:
         self._adopt()
@@ -112,16 +129,48 @@ class CatalogApp(App):
                 link.send(NewView(view))
             self.replica.set_view(view)
 
+    def _count_down(self, now: float) -> None:
+        stored = self.service.catalog.stored
+        self._expiries.count(stored.tokens.values(), set(stored.view.revoked), now)
+        if self.leading is not None and (left := self._expiries.take_due(now)):
+            with suppress(Unavailable):  # what has run out is due again in a moment
+                self.service.submit(CountDown(left=left), lambda reply: None)
+                self.replica.host.poke()
+
+    def _releases(self) -> dict[str, Release]:
+        """Every node has a watcher, which links to each of the catalog's replicas. The latest link counts."""
+        return {link.greeting.node: link.peer for link in self._opened if link.greeting.role == "watcher"}
+
+    def _check_all_read(self, formats: Formats) -> None:
+        stored, releases = self.service.catalog.stored, self._releases()
+        causes = [
+            f"node {node} runs release {releases[node].name}" if node in releases else f"node {node} is down"
+            for node in stored.view.nodes
+            if node not in releases or not releases[node].formats.covers(formats)
+        ]
+        if causes and not stored.formats.covers(formats):
+            raise Conflict(
+                f"nothing was changed, since every node must read {formats}, but {', and '.join(causes)}; "
+                "upgrade and start each, or remove it"
+            )
+
     def _list_unsettled(self, shards: set[int]) -> list[Listing]:
         jobs = [job for job in self.service.catalog.stored.jobs.values() if job.state != "made"]
         before, self._unsettled = self._unsettled, {(job.id, job.state) for job in jobs}
         return [job for job in jobs if job.shard in shards and (job.id, job.state) in before][:UNSETTLED]
 
     def _adopt(self) -> None:
-        """Nodes' settings may differ, so the first view comes through the log, from the first leader."""
-        view, stored, term = self.replica.mesh.view, self.service.catalog.stored.view, self.leading
-        if term is None:
+        """Nodes' settings may differ, so the first view and formats come through the log, from its leader."""
+        if (term := self.leading) is None:
             return
+        self._adopt_view(term)
+        if self.service.catalog.stored.formats == UNKNOWN_FORMATS and self._formats_term != term:
+            self._formats_term = term
+            self.service.submit(FinalizeUpgrade(formats=OWN_RELEASE.formats), lambda reply: None)
+            self.replica.host.poke()
+
+    def _adopt_view(self, term: int) -> None:
+        view, stored = self.replica.mesh.view, self.service.catalog.stored.view
         if epoch(term) > max(epoch(stored.version), 0):
             if self._adopting is None or self._adopting[0] != term:
                 self._propose(
@@ -167,6 +216,8 @@ class CatalogApp(App):
         crowd = WorkerCounts(
             {name: heard[name] for name, info in nodes.items() if name in heard and not info.leaving}
         )
+        crowd.relays = self._count.relays_by_node(LEAST_RELAYS, now)
+        crowd.zones = self._count.zones_by_node(crowd.nodes, now) if crowd.relays else {}
         for link in list(self.replica.links):
             if crowd.nodes and link.greeting.role == "gateway":
                 link.send(crowd)

@@ -4,12 +4,13 @@ import bisect
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import takewhile
 from random import Random
+
+from msgspec.structs import replace
 
 from tallyhouse.errors import NotFound
 from tallyhouse.model.explaining.progress import Progress
-from tallyhouse.model.job import JobSpec, Need
+from tallyhouse.model.job import UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.open_rounds import OpenRound, Seating
 from tallyhouse.rounds.leading.seating.offers import Offers
@@ -19,15 +20,13 @@ from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.text import counted
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.calls import ChangeJob, CreateJob, FindUse, Submit, SubmitMany, Waiting
+from tallyhouse.wire.calls import Waiting
 from tallyhouse.wire.mesh import job_of, round_key
 
 MARK_S = 0.1  # inputs that come closer together than this are dated together
 FRESH_S = 0.1  # for which one count answers everyone,
 INPUT_S = 1e-6  # and this much more for each queued input that it went through
 ASKING_S = 5.0  # a driver that waits for workers asks again sooner than this
-USES_S = 20.0  # longer than a request may take to arrive
-MOST_USES = 100_000  # calls and keys
 
 
 class Arrivals:
@@ -35,6 +34,7 @@ class Arrivals:
 
     def __init__(self) -> None:
         self.asking_since = self.asked_at = -math.inf
+        self.version: str | None = UNDECIDED  # that it asks for
         self._marks: deque[tuple[int, float]] = deque()  # a round, and when it and those after it came
 
     def note_fleet(self, is_too_small: bool, clock: float) -> None:
@@ -59,58 +59,11 @@ class Arrivals:
         return self._marks[after - 1][1] if after else None
 
 
-Use = Submit | SubmitMany | ChangeJob | CreateJob
-
-
-class Uses:
-    """The latest calls that change jobs, by which a front judges a request that was held on its way."""
-
-    def __init__(self, clock: float) -> None:
-        self._known_since, self._size = clock, 0
-        self._latest: deque[tuple[float, int, tuple[str, ...], tuple[str | None, ...]]] = deque()
-
-    def note(self, call: Use, clock: float) -> None:
-        keys = _keys_of(call)
-        self._latest.append((clock, call.job, ways_of(call), keys))
-        self._size += 1 + len(keys)
-        while self._latest and (self._size > MOST_USES or self._latest[0][0] < clock - USES_S):
-            self._known_since, _, _, keys = self._latest.popleft()
-            self._size -= 1 + len(keys)
-
-    def find(self, call: FindUse, clock: float) -> bool:
-        since, ways, keys = clock - call.seconds, {"create", *(call.ways or ())}, set(call.keys)
-        recent = takewhile(lambda use: use[0] >= since, reversed(self._latest))
-        return since <= self._known_since or any(
-            call.ways is None or not (ways.isdisjoint(its_ways) and keys.isdisjoint(its_keys))
-            for _, job, its_ways, its_keys in recent
-            if job == call.job
-        )
-
-
-def ways_of(call: Use) -> tuple[str, ...]:
-    """`create`, `submit`, `cancel` for one of every input, or the names of what a change sets."""
-    if isinstance(call, ChangeJob):
-        return *call.settings, *["cancel"] * (call.cancel is True)
-    return ("create",) if isinstance(call, CreateJob) else ("submit",)
-
-
-def _keys_of(call: Use) -> tuple[str | None, ...]:
-    match call:
-        case Submit():
-            return (call.key,)
-        case SubmitMany():
-            return tuple([each.key for each in call.submits])
-        case ChangeJob(cancel=list(keys)):
-            return tuple(keys)
-    return ()
-
-
 class Demand:
     """One term's. Times are on the shard's clock, and a wait counts from the start of the term at most."""
 
     def __init__(self, leader: Leader, machine: Machine, surroundings: Surroundings, clock: float) -> None:
         self.leader = leader
-        self.uses = Uses(clock)
         self._machine, self._began = machine, clock
         self._offers = Offers(
             machine, leader.sessions, leader.fleet, surroundings, leader.rounds.shelf, Random()
@@ -118,7 +71,7 @@ class Demand:
         self._arrivals: dict[int, Arrivals] = {}
         self._counted: tuple[float, list[Waiting]] = -math.inf, []  # and first, until when it will do
 
-    def note_call(self, job_id: int, clock: float) -> None:
+    def note_call(self, job_id: int, clock: float, version: str | None = UNDECIDED) -> None:
         """A driver is submitting to the job, or asking whether it could."""
         if job := self._machine.jobs.get(job_id):
             if job_id not in self._arrivals:
@@ -126,7 +79,8 @@ class Demand:
                 self._arrivals[job_id] = Arrivals()
             arrivals = self._arrivals[job_id]
             arrivals.note_call(job, clock)
-            arrivals.note_fleet(self.leader.fleet.eligible(job.spec) < job.spec.floor_count, clock)
+            arrivals.note_fleet(bool(self.leader.fleet.versions.lack(job, version)), clock)
+            arrivals.version = version
 
     def waiting(self, clock: float) -> list[Waiting]:
         """One for each team, handler and tags that some job needs, whether or not anything waits."""
@@ -145,10 +99,15 @@ class Demand:
 
     def explain(self, job: Job, clock: float) -> str:
         """Why a driver is holding its inputs back, or ""."""
-        spec = job.spec
-        if not self._is_asked(job, clock) or self.leader.fleet.eligible(spec) >= spec.floor_count:
+        if not self._is_asked(job, clock):
             return ""
-        return f"it waits for {counted(spec.floor_count, 'live worker')} with {spec.worker_needs}"
+        version, spec = self._arrivals[job.id].version, job.spec
+        if not (lack := self.leader.fleet.versions.lack(job, version)):
+            return ""
+        if spec.seats_per_worker > 1:
+            return f"it waits for workers: {lack}"
+        wanted = replace(spec, version=spec.version or version or None)
+        return f"it waits for {counted(spec.floor_count, 'live worker')} with {wanted.worker_needs}"
 
     def progress(self, job: Job, number: int | None, clock: float) -> Progress:
         """Of a round that has not sealed, or else of the oldest such round."""
@@ -213,10 +172,11 @@ class Demand:
         return arrivals is not None and clock - arrivals.asked_at <= ASKING_S and job.opened == job.sealed
 
     def _live(self, job: Job, spec: JobSpec) -> int:
-        """The most workers of one version that `spec` could use."""
+        """The most seats of a round of `spec` that the workers of one version could take."""
         fleet = self.leader.fleet
         versions = fleet.live_by_version(job.spec)
-        return max((fleet.total(spec.need.at(version)).live for version in versions), default=0)
+        supplies = (fleet.total(spec.need.at(version)) for version in versions)
+        return max((each.staying if each.seating else each.live for each in supplies), default=0)
 
     def _came_at(self, job: Job, number: int) -> float:
         time = self._arrivals[job.id].time_of(number) if job.id in self._arrivals else None
@@ -251,8 +211,8 @@ class Demand:
         )
 
     def _why_queued(self, job: Job) -> str:
-        if job.restored_wait and job.may_open:
-            return job.restored_wait
+        if job.may_open and (held := self.leader.fleet.versions.why_held(job)):
+            return held
         if job.held or job.state == "paused":
             return "the job is paused"
         if job.spec.every is not None:

@@ -26,6 +26,7 @@ TIMER_RESOLUTION_S = 0.001  # a loop may round a shorter wait down to none, and 
 EARLY_TIMER_S = 0.004  # a timer that is earlier than need be by more is moved, to save a wake-up
 FAR_TIMER_S = 0.035  # unless it is this far off, when the next entry will most likely come first
 STOP_WAIT_S = 2.0  # for a disk thread; a stalled disk must not keep the process alive
+ADDED_SYNC_VARIABLE = "TALLYHOUSE_DRILL_SYNC_MS"  # with which a drill makes the log's disk seem slower
 
 log = logging.getLogger(__name__)
 
@@ -75,9 +76,11 @@ class Host:
         self._member = Member(me, group, nodes, service, stored, Random(), time.monotonic(), founders)
         self.stalls, self.term = self._member.stalls, self._member.term
         self.uncompared = self._member.uncompared
+        self.latency = self._member.latency
         # The member has at most one job of each kind in flight, which bounds these queues.
         self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
         self._appender = Appender()
+        self._added_sync_s = float(os.environ.get(ADDED_SYNC_VARIABLE, 0)) / 1000
         self._log_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._snapshot_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._ended: asyncio.Future[None] | None = None
@@ -122,9 +125,9 @@ class Host:
         self._member.set_nodes(nodes)
         self.poke()
 
-    def set_cramped(self, cramped: int) -> None:
+    def set_shortage(self, shortage: int) -> None:
         """While it is short of disk or CPU, leave the leadership to a replica that is better off."""
-        self._member.set_cramped(cramped)
+        self._member.set_shortage(shortage)
 
     def set_slowness(self, slowness: Mapping[str, float]) -> None:
         """Replicas on these nodes stand for election after the others."""
@@ -185,6 +188,10 @@ class Host:
             self._step_is_due = True
             self._loop.call_soon(self._guard, self._step)
 
+    def soon(self, action: Callable[[], None]) -> None:
+        """Work on the service's state, in the loop's next turn. An error in it ends `run`, as in a step."""
+        self._loop.call_soon(self._guard, action)
+
     def _guard(self, action: Callable[..., None], *arguments: object) -> None:
         if not self._ended or self._ended.done():
             return
@@ -225,6 +232,12 @@ class Host:
         self._step()
 
     def _begin(self, job: Write | Read) -> None:
+        if self._added_sync_s and isinstance(job, Write):
+            self._loop.call_later(self._added_sync_s, self._guard, self._dispatch, job)
+        else:
+            self._dispatch(job)
+
+    def _dispatch(self, job: Write | Read) -> None:
         if self._token or isinstance(job, Read) or not self._store.begin(job, self._appender):
             self._log_jobs.put(job)
 

@@ -5,8 +5,7 @@ is refused without being logged. Where a key comes again with another question, 
 """
 
 import asyncio
-from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from functools import partial
 from itertools import chain, compress
 
@@ -23,34 +22,38 @@ from tallyhouse.errors import (
     TallyhouseError,
     Unavailable,
 )
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
-from tallyhouse.replica.history import keys, questions
+from tallyhouse.model.job import UNDECIDED, describe_version
+from tallyhouse.replica.following.asking import Asking
+from tallyhouse.replica.history import keys, questions, repeats
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.nan_twins import with_twins_alike
-from tallyhouse.replica.history.questions import graders_of, keys_graded
+from tallyhouse.replica.history.objects import Objects
+from tallyhouse.replica.history.questions import graders_of
 from tallyhouse.replica.history.unspooling import spool_refusal
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.starting.versions import Versions
 from tallyhouse.rounds.replicated.bulk import submits
 from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
-from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, NewKeys, Reuse
+from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, NewKeys, Rebind, Reuse
 from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of
-from tallyhouse.rounds.replicated.machine import Answer
-from tallyhouse.rounds.replicated.records import Asked, key_label, label_of, request_label
+from tallyhouse.rounds.replicated.records import Asked, label_of, request_label
+from tallyhouse.rounds.replicated.shard_state import Answer
+from tallyhouse.rounds.replicated.specs import check_input
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.rounds.replicated.versions import binding
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import (
-    FIRST_KEYS,
+    ChooseVersion,
+    Chosen,
     FindKey,
-    FindVersions,
     Insisting,
     Refusal,
     Submit,
     SubmitMany,
     Taken,
-    Versions,
     stem_of,
 )
 from tallyhouse.wire.mesh import round_key
@@ -68,15 +71,19 @@ Step = CheckedSubmit | Reuse | Outcome  # the command that a submit needs, or it
 _REFUSALS = Conflict, Invalid, Overloaded, Stale, Unavailable
 
 
+class _UnlistedGraderError(Conflict):
+    """It ends a whole run, and is not one key's."""
+
+
 class _Refusals:
     """Why the shard can take no new round, which it is asked once for all the like submits of a batch."""
 
     def __init__(self, ask: Callable[[Submit], str], of_spool: str) -> None:
         self._ask, self.of_spool = ask, of_spool
-        self._known: dict[tuple[bool, str | None], str] = {}
+        self._known: dict[tuple[bool, bool, str | None], str] = {}
 
     def of(self, call: Submit) -> str:
-        if (kind := (call.needs_workers, call.version)) not in self._known:
+        if (kind := (call.needs_workers, call.is_backlog, call.version)) not in self._known:
             self._known[kind] = self._ask(call)
         return self._known[kind]
 
@@ -90,10 +97,13 @@ class Intake:
         commit: Commit,
         turns: Turns,
         disks: Disks,
+        objects: Objects,
     ) -> None:
         """`leader` raises NotLeader on a follower. In `commit`, None only proves that it still leads."""
         self._shard, self._archive, self._leader, self._commit = shard, archive, leader, commit
         self._lines, self._turns, self._disks = Lines(self._answer), turns, disks
+        self._asking = Asking(shard, archive, self._judges)
+        self._objects = objects
         self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
@@ -107,24 +117,29 @@ class Intake:
         if not call.submits or call.submits[0].needs_workers:
             await self._await_fleet(job, call)
         outcomes = await self._join(job, call.submits)
-        self._leader()  # a caller that met an election asks the next leader
+        leader = self._leader()  # a caller that met an election asks the next leader
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
+            if unlisted := next((each for each in outcomes if isinstance(each, _UnlistedGraderError)), None):
+                raise Conflict(*unlisted.args)
         answers = [n if isinstance(n, int) else Refusal.of(n) for n in outcomes]
-        slowdown = self._leader().fleet.throttles.trouble(job) or job.restored_wait or job.over_budget
-        lack = self._lack_of_workers(job, call) if self._leader().sessions.knows_fleet else ""
-        return Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled)
+        slowdown = leader.fleet.throttles.trouble(job) or job.over_budget
+        lack = self._lack_of_workers(job, call) if leader.sessions.knows_fleet else ""
+        held = job.restored_wait or leader.why_held(job)
+        return Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled, held)
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])
         job = self._shard.machine.jobs.find(call.job)
         questions.check_judges(job, call)
-        rounds = list((await self._rounds_by_key(job, [call.key])).get(call.key, ()))
+        rounds, _, is_unfed, _ = (await self._asking.find(job, [call.key]))[call.key]
+        if is_unfed:
+            return 0
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
-        await self._await_judges(job, call, graders_of(job, rounds))
-        answer = questions.answer_of(self._judges(job, call), rounds)
-        if call.version != UNDECIDED and not call.is_chosen and questions.is_unattributed(answer):
+        in_doubt = [] if questions.has_one_answer(job, rounds) else [rounds]
+        answer = questions.answer_of(await self._judges(job, call, in_doubt), rounds)
+        if questions.names_version(call) and questions.is_unattributed(answer):
             raise Conflict(
                 f"key {call.key!r} has no round by {describe_version(call.version)}; "
                 f"round {answer.round} does not say which version graded it"
@@ -139,54 +154,63 @@ class Intake:
     async def count(self, job_id: int) -> int:
         return (await self.job(job_id)).stamps.count
 
-    async def versions(self, call: FindVersions) -> Versions:
+    async def choose_version(self, call: ChooseVersion) -> Chosen:
         """For a replica that has just shown that it leads."""
         job = await self.job(call.job)
         questions.check_judges(job, call)
         tags, submitted = job.spec.need.tags, job.submitted
-        if call.of_round:
-            return Versions([], keys.version_for(self._shard.machine, job, call.of_round), tags, submitted)
         if (named := job.spec.version or call.version) != UNDECIDED:
-            return Versions([named], named, tags, submitted, is_the_jobs=bool(job.spec.version))
-        firsts = await self._rounds_by_key(job, call.keys[:FIRST_KEYS])
-        found = firsts | await self._rounds_by_key(job, call.keys[FIRST_KEYS:])
-        by_key = list(found.values())
-        rounds = list(chain.from_iterable(by_key))
-        until = submitted if call.until is None else call.until
-        first, every = keys_graded(job, firsts.values(), until), keys_graded(job, by_key, until)
+            return Chosen(named, tags, submitted, is_the_jobs=bool(job.spec.version))
+        if not job.takes_inputs:
+            by_key = (await self._rounds_by_key(job, call.keys)).values()
+            if not any(map(questions.is_unbound, chain(*by_key))):  # or else it has yet to run its queue
+                return Chosen(questions.stored_version(job, by_key, []) or None, tags, submitted)
+        graders = await self._graders(job, call.keys)
+        sample = await self._await_choice(job, graders, call.keys)
+        versions = self._leader().fleet.versions
+        if (version := versions.choose(job, graders)) == UNDECIDED:
+            stored = questions.stored_version(job, sample, versions.present(job))
+            return Chosen(stored, tags, submitted, is_firm=False)
+        if job.has_queued and (others := [each for each in job.chosen if each != version]):
+            kept = versions.served(job) + versions.returning(job, others)
+            if gone := [each for each in others if each not in kept]:
+                machine, moves = self._shard.machine, partial(binding.moves, instead_of=gone)
+                async with self._turns.at_queue(job.id):
+                    leader = self._leader()
+                    async for cancel in repeats.cancels_for_move(machine, self._archive, job, version, moves):
+                        await self._commit([cancel])
+                    self.check_led_by(leader)
+                    await self._commit([Rebind(job.id, version, gone)])
+        return Chosen(version, tags, submitted)
 
-        def merit(version: str | None) -> tuple[int, ...]:
-            return first[version], every[version], version == job.last_version
+    async def _await_choice(
+        self, job: Job, graders: Collection[str | None], some_keys: list[str]
+    ) -> list[list[Asked]]:
+        """Until no fault can change a run's version. Returns its keys' rounds, if none was served."""
 
-        others = Counter(await keys.sample_graders(self._archive, job) if call.has_more and not every else ())
-        graders = sorted(graders_of(job, rounds), key=merit, reverse=True)
-        known = graders or [version for version, _ in others.most_common()]
-        await self._await_judges(job, call, known or self._leader().fleet.awaited(job, until + 1))
-        graded = {version: (first[version], every[version]) for version in every}
-        if served := (fleet := self._leader().fleet).for_a_run(job, graded, others):
-            settled = [asked for asked in rounds if asked.status != "unsealed"]
-            proven = graders_of(job, settled) + fleet.proven(job, until + 1)
-            best, is_proven = served[0], served[0] in proven
-            versions = Versions(served, best if best in graded else UNDECIDED, tags, submitted, is_proven)
-            versions.is_tied = best in graded and graded[best] in map(graded.get, served[1:])
-            versions.may_gain = not is_proven and fleet.may_regain_rival(job)
-            for key, some in found.items() if call.by_key else ():
-                versions.graders[key] = [each for each in keys_graded(job, [some], until) if each in served]
-            return versions
-        rounds = [asked for asked in rounds if asked.needs == tags and asked.version != ANY_VERSION]
-        if stored := questions.stored_versions(job, by_key, every):
-            return Versions([], max(stored, key=merit), tags, submitted, is_tied=len(stored) > 1)
-        version = questions.version_of_shorts(job, rounds)
-        if any(map(questions.is_unbound, rounds)):  # a closed job serves no version, but runs its queue
-            version = self._leader().fleet.free_choices(job, job.spec)[0].version
-        return Versions([], version, tags, submitted, not job.takes_inputs)
+        def is_in_doubt(versions: Versions) -> bool:
+            return versions.may_change(job, graders) or versions.may_strand(job)
+
+        await self._await_return(job, is_in_doubt)
+        if self._leader().fleet.versions.served(job):
+            return []
+        sample = list((await self._rounds_by_key(job, some_keys)).values())
+        stored = questions.asked_of(job, chain(*sample))
+        await self._await_return(job, lambda each: is_in_doubt(each) or each.may_hide_rival(job, stored))
+        return sample
+
+    async def _graders(self, job: Job, some_keys: list[str]) -> Collection[str | None]:
+        """Where the job's own list may lack a version that matters, its keys' rounds add to it."""
+        graders, versions = job.known_graders, self._leader().fleet.versions
+        rivals = versions.served(job) + versions.returning(job, ()) if UNDECIDED in graders else []
+        if len(rivals) < 2 or all(each in graders for each in rivals):
+            return graders
+        rounds = chain(*(await self._rounds_by_key(job, some_keys)).values())
+        settled = [each for each in rounds if each.status != "unsealed"]
+        return dict.fromkeys([*graders, *graders_of(job, settled)])
 
     async def _rounds_by_key(self, job: Job, some_keys: list[str]) -> dict[str, list[Asked]]:
-        """Of those that have any."""
-        machine = self._shard.machine
-        found = await keys.latest(machine, self._archive, job, list(map(key_label, some_keys)))
-        lasts = {key: found[key_label(key)] for key in some_keys if key_label(key) in found}
-        return {key: await keys.all_rounds(machine, self._archive, job, key, lasts[key]) for key in lasts}
+        return await keys.rounds_by_key(self._shard.machine, self._archive, job, some_keys)
 
     async def job(self, job_id: int) -> Job:
         """A deposed leader may not know of it, so NotFound takes a commit."""
@@ -195,9 +219,23 @@ class Intake:
             await self._commit([None])
         return self._shard.machine.jobs.find(job_id)
 
+    def check_led_by(self, leader: Leader) -> None:
+        """After a lookup, which another leader's submits would have outdated."""
+        if self._leader() is not leader:
+            raise NotLeader("the shard's leader changed")
+
     async def _join(self, job: Job, calls: list[Submit]) -> list[Outcome]:
+        if not (job.following and calls):
+            return await self._join_line(job, calls)
+        await self._commit([None])
+        steps = await self._asking.translate(job, calls)
+        submits = [step for step in steps if isinstance(step, Submit)]
+        async with self._objects.naming(job.id, [each.input for each in submits]):
+            outcomes = iter(await self._join_line(job, submits))
+        return [next(outcomes) if isinstance(step, Submit) else step for step in steps]
+
+    async def _join_line(self, job: Job, calls: list[Submit]) -> list[Outcome]:
         """A repeat of a call that took effect is never told that nothing was changed."""
-        calls = [questions.with_runs_version(job, call) if call.follows else call for call in calls]
         if not (refusal := self._lines.refusal(job.id)):
             return await self._lines.join(job.id, calls) if calls else []
         are_let_in = [call.resent or label_of(call) in job.labels for call in calls]
@@ -209,8 +247,9 @@ class Intake:
         outcomes: list[Outcome] = []
         stale: dict[bytes, Stale] = {}  # by the stem of a batch, whose later submits must not overtake
         for labels, firsts in _parts(calls):
-            found = dict(zip(firsts, await self._answer_part(job_id, [*firsts.values()], stale), strict=True))
-            outcomes += map(found.__getitem__, labels)
+            async with self._turns.at_queue(job_id):
+                answers = await self._answer_part(job_id, [*firsts.values()], stale)
+            outcomes += map(dict(zip(firsts, answers, strict=True)).__getitem__, labels)
         return outcomes
 
     async def _answer_part(
@@ -253,15 +292,22 @@ class Intake:
         if are_new and (batch := self._as_one(job, like, calls, labels, refusals)):
             answer, _ = await self._commit([batch, None])
             return list(map(_outcome, answer if isinstance(answer, list) else [answer] * len(calls)))
+        now, reused_kind = self._archive.clock(), None
         for call, label in zip(calls, labels, strict=True):
             step: Step | None = stale.get(stem_of(call.request)) if stale else None
-            if step is None and (call.resent or call.raw_hash or call.replace or label in found):
+            kind = (known := found.get(label)) and questions.kind_of_repeat(call, known)
+            is_like_last = known and kind and kind == reused_kind and not keys.has_expired(job, known, now)
+            if step is None and known and is_like_last:
+                step = known.round
+            elif step is None and (call.resent or call.raw_hash or call.replace or known):
                 step = await self._step(job, call, found, checked, refusals)
             elif step is None:
                 step = self._ask(job, CheckedSubmit(call, checked), refusals)
             steps.append(step)
+            reused_kind = kind if isinstance(step, int) else None
             if not len(steps) % STEP_CALLS:
                 await asyncio.sleep(0)
+                now, reused_kind = self._archive.clock(), None
             if isinstance(step, CheckedSubmit):
                 step.searched, step.may_spool = searched, not refusals.of_spool
             if isinstance(step, Stale):
@@ -270,8 +316,7 @@ class Intake:
                 stamping.append((label, call.request, call.seen))
         if not stamping and all(isinstance(step, Overloaded | Stale) for step in steps):
             return [step for step in steps if isinstance(step, TallyhouseError)]
-        if self._leader() is not leader:
-            raise NotLeader("the shard's leader changed")
+        self.check_led_by(leader)
         commands = [step for step in steps if isinstance(step, CheckedSubmit | Reuse)]
         last = [Answered(job_id, stamping), None] if stamping else [None]
         answers = iter(await self._commit([*commands, *last]))
@@ -315,16 +360,19 @@ class Intake:
             if job.stamps.is_passed(label_of(call), call.request):  # it must not undo that one
                 call = replace(call, replace=False, retry=False, instead_of=0)
             best, rounds = await self._round_for(job, call, key, last, has_nans)
+            if _is_overtaken(call, last) and best is not rounds[0]:
+                raise Stale("the key has had another round since the call was made")
             if best is not None and call.only_finds:
                 call = replace(call, replace=False)  # it still shares a round that has yet to settle
             if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
                 best = None
             if best is not None:
-                keys.check_in_run(self._shard.machine, job, call, best)
                 if best.status in ("complete", "partial"):
                     self._leader().fleet.bad_inputs.note_graded(job.id)
                 return self._reuse(job, call, best, rounds, last.round, checked)
             questions.check_not_closed_on_another(job, call, rounds)
+            if call.is_chosen and UNDECIDED in job.graders and job.spec.version is None:
+                self._check_graders(job, call, rounds)
         except _REFUSALS as error:
             return error
         if _was_short(call, rounds):
@@ -334,21 +382,41 @@ class Intake:
         command.outdone = last.request, last.input_hash
         return self._ask(job, command, refusals)
 
+    def _check_graders(self, job: Job, call: Submit, rounds: list[Asked]) -> None:
+        """A key that its run's sample missed may show a served version that the job's list lacks."""
+        graders = graders_of(job, [each for each in rounds if each.status != "unsealed"])
+        if unlisted := [each for each in graders if each not in (*job.known_graders, call.version)]:
+            try:
+                self._leader().fleet.versions.choose(job, [call.version, *unlisted])
+            except Conflict as error:
+                raise _UnlistedGraderError(*error.args) from None
+
     def _ask(self, job: Job, command: CheckedSubmit, refusals: _Refusals) -> Step:
         """For a submit that no round answers."""
         call = command.call
         try:
             questions.check_judges(job, call)
             if call.only_finds:
+                if call.needs_workers:  # it will be submitted in earnest, so it need not wait to be refused
+                    check_input(job.spec, call.input)
                 return NotFound(f"key {call.key!r} has no round for this question")
             check_fresh(job, call)
             self._shard.machine.jobs.check_submit(job, call, refusals.of_spool)
+            reason = refusals.of(call)
         except _REFUSALS as error:
             return error
-        return Overloaded(reason) if (reason := refusals.of(call)) else command
+        return Overloaded(reason) if reason else command
 
     def _refusal(self, job: Job, call: Submit) -> str:
-        return self._leader().refusal(job) or (self._lack_of_workers(job, call) if call.needs_workers else "")
+        """Raises Conflict for a single submit whose version would be a guess. A run has asked already."""
+        leader = self._leader()
+        if not (call.is_backlog or job.spec.every) and (job.spec.version or call.version) == UNDECIDED:
+            leader.fleet.versions.choose(job, job.known_graders)
+        if call.needs_workers and (lack := self._lack_of_workers(job, call)):
+            return leader.refusal(job) or lack
+        if not call.is_backlog and (held := leader.why_held(job)) and not self._lack_of_workers(job, call):
+            return f"job {job.name!r} opens its rounds in order, and {held}"
+        return leader.refusal(job)
 
     async def _round_for(
         self, job: Job, call: Submit, key: str, last: Asked, has_nans: bool
@@ -358,15 +426,13 @@ class Intake:
         read = partial(keys.all_rounds, self._shard.machine, self._archive, job, key, call=call)
         if last.earlier and last.input_hash == input_hash and not call.replace:
             rounds = await read(replace(last, earlier=[]))
-            await self._await_judges(job, call, graders_of(job, rounds))
-            best = questions.round_for(call, input_hash, self._judges(job, call), rounds)
+            best = questions.round_for(call, input_hash, await self._judges(job, call, [rounds]), rounds)
             if best and best.has_grade and not questions.is_unbound(best):
                 return best, rounds
         rounds = await read(last)
         if has_nans:
             rounds = await with_twins_alike(self._archive, call, rounds)
-        await self._await_judges(job, call, graders_of(job, rounds))
-        judges = self._judges(job, call)
+        judges = await self._judges(job, call, [rounds])
         best = questions.round_for(call, input_hash, judges, rounds)
         if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
             return best, rounds
@@ -375,22 +441,23 @@ class Intake:
         return None, rounds
 
     def _may_take_unbound(self, job: Job, call: Submit, number: int) -> bool:
-        """A queued input is then bound to the call's version, so that version must be able to grade it."""
+        """A queued input is then bound to the call's version, which must not keep it from its workers."""
         if call.version == UNDECIDED:
             return True
         if number <= job.opened:  # perhaps since it was looked up, and under this very version
             round_ = self._shard.machine.rounds.get(round_key(job.id, number))
             return call.is_chosen or (round_ is not None and round_.version == call.version)
-        fleet = self._leader().fleet
-        has_floor = fleet.live_by_version(job.spec).get(call.version, 0) >= job.spec.floor_count
-        return has_floor or call.version in fleet.served(job)
+        served = self._leader().fleet.versions.served(job)
+        may_wait = call.is_backlog and not (served or call.needs_workers or job.queued(number).is_single)
+        return may_wait or call.version in served
 
     def _reuse(
         self, job: Job, call: Submit, best: Asked, rounds: list[Asked], latest: int, checked: int
     ) -> Reuse | int:
         """Nothing is logged unless the key goes back to an earlier input, or an unsettled round changes."""
         input_hash = input_hash_of(call)
-        goes_back = call.replace and not questions.is_foremost(input_hash, self._judges(job, call), rounds)
+        judges = self._judges_now(job, call)
+        goes_back = call.replace and not questions.is_foremost(input_hash, judges, rounds)
         is_queued = job.opened < best.round <= job.submitted and not job.has_settled(best.round)
         queue = [job.queued(best.round)] if is_queued else []
         is_shared = any(queued.is_withdrawn or shared_with(job, queued, call) != queued for queued in queue)
@@ -405,23 +472,36 @@ class Intake:
             replace(call, input=b"", input_hash=input_hash), checked, latest, best.round, order, binds
         )
 
-    def _judges(self, job: Job, call: Insisting) -> questions.Judges:
-        is_free = job.spec.version is None and call.version == UNDECIDED
-        return questions.judges_for(job, call, self._leader().fleet.served(job) if is_free else [])
+    async def _judges(self, job: Job, call: Insisting, by_key: list[list[Asked]]) -> questions.Judges:
+        """For a call that one of these rounds may answer, once no fault can be hiding other judges."""
+        if by_key and _is_free(job, call):
+            stored = questions.asked_of(job, chain(*by_key))
+            grades = {tuple(graders_of(job, rounds)) for rounds in by_key}
 
-    async def _await_judges(self, job: Job, call: Insisting, graded: list[str | None]) -> None:
-        """A call that names no version must not get another just because some workers are reconnecting."""
-        if job.spec.version is not None or call.version != UNDECIDED:
-            return
-        while self._leader().fleet.is_regathering(job, graded):
+            def is_in_doubt(versions: Versions) -> bool:
+                hides_grader = any(versions.may_hide_grader(job, graded) for graded in grades)
+                return hides_grader or versions.may_hide_rival(job, stored)
+
+            await self._await_return(job, is_in_doubt)
+        return self._judges_now(job, call)
+
+    def _judges_now(self, job: Job, call: Insisting) -> questions.Judges:
+        present = self._leader().fleet.versions.present(job) if _is_free(job, call) else []
+        return questions.judges_for(job, call, present)
+
+    async def _await_return(self, job: Job, is_in_doubt: Callable[[Versions], bool]) -> None:
+        while is_in_doubt(self._leader().fleet.versions):
             clock = asyncio.get_running_loop().time()
             self._waiting_since = {
                 id: at for id, at in self._waiting_since.items() if clock < at + 2 * REGATHER_S
             }
             if clock > self._waiting_since.setdefault(job.id, clock) + REGATHER_S:
-                raise Unavailable("the cluster has yet to hear which versions its workers have")
+                raise Unavailable(
+                    "the cluster has yet to hear which versions its workers have; "
+                    "a call that names one need not wait"
+                )
             await asyncio.sleep(RECOUNT_S)
-            if not self._leader().fleet.is_regathering(job, graded):
+            if not is_in_doubt(self._leader().fleet.versions):
                 self._waiting_since.pop(job.id, None)
 
     async def _await_disk(self, job_id: int) -> None:
@@ -439,7 +519,16 @@ class Intake:
             await asyncio.sleep(RECOUNT_S)
 
     def _lack_of_workers(self, job: Job, call: Insisting) -> str:
-        return questions.lack_of_workers(job.spec, call, self._leader().fleet.live_by_version(job.spec))
+        versions = self._leader().fleet.versions
+        lack = versions.lack(job, call.version)
+        if lack and versions.served(job):
+            return f"{lack}. A call keeps to one version, so start again to use another"
+        return lack
+
+
+def _is_free(job: Job, call: Insisting) -> bool:
+    """Whether the versions that are served decide which rounds answer it."""
+    return job.spec.version is None and call.version == UNDECIDED and job.takes_inputs
 
 
 def _with_known_hash(call: Submit, last: Asked | None) -> Submit:
@@ -448,6 +537,12 @@ def _with_known_hash(call: Submit, last: Asked | None) -> Submit:
     return replace(
         call, input_hash=call.raw_hash if call.raw_hash in known else call.input_hash, raw_hash=b""
     )
+
+
+def _is_overtaken(call: Submit, last: Asked) -> bool:
+    """Whether its sender had not seen the key's latest round, which is not of its own batch."""
+    is_unseen = call.seen_round is not None and last.round > call.seen_round
+    return is_unseen and stem_of(call.request) != stem_of(last.request)
 
 
 def _was_short(call: Submit, rounds: list[Asked]) -> bool:

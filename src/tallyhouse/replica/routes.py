@@ -70,6 +70,7 @@ class Routes:
         self._routes: dict[Name, _Route] = {}
         self._forwarder = Forwarder(replica, self._direct)
         self._serials = itertools.count()
+        self._is_reading = False
 
     def opened(self, link: Link) -> None:
         """A greeting shows only that a link works one way, so it replaces no route that works both."""
@@ -188,6 +189,9 @@ class Routes:
         if isinstance(message, Report):
             if self._shard.report(name, message, now):
                 self._replica.host.poke()
+            if (leader := self._shard.leader) and leader.rounds.unread and not self._is_reading:
+                self._is_reading = True
+                self._replica.host.soon(self._read_some)
         elif (
             isinstance(message, Probe | IndirectProbe)
             and route.probing
@@ -197,6 +201,12 @@ class Routes:
                 route.probing.answers.append(via)
             else:
                 route.probing.witnesses.append(now)
+
+    def _read_some(self) -> None:
+        """A few descriptions in each turn of the loop, so that followers' replies go in between."""
+        self._is_reading = self._shard.leader is not None and self._shard.leader.rounds.read_some()
+        if self._is_reading:
+            self._replica.host.soon(self._read_some)
 
     def _heard(self, name: Name) -> float:
         """On its own link any bytes count, or a long report would pass for silence."""

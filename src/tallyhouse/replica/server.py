@@ -12,11 +12,13 @@ from tallyhouse.cluster.tasks import Beats, linger, next_beat, running
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.config.tokens import check_unrevoked
 from tallyhouse.consensus.messages import Message, Order, Vote
-from tallyhouse.errors import NotLeader, Unauthorized, Unavailable
+from tallyhouse.errors import NotLeader, ProtocolError, TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.formats.numbers import NewerFormatError, outdated
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
 from tallyhouse.replica.host import Host
+from tallyhouse.replica.outdated import refuse_links
 from tallyhouse.replica.priorities import check_priority
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.shard import ShardApp
@@ -119,6 +121,8 @@ class Server(Handler):
         self._called_at[link] = link.heard
         if isinstance(call, ToLeader):
             if to_leader := self.mesh.links.get((self.group, self.host.status().leader or "")):
+                if to_leader.protocol != link.protocol:  # as it passes on bytes
+                    raise NotLeader(f"node {self.config.name} follows a leader of another release")
                 return to_leader.call(call.call)
             raise NotLeader(f"node {self.config.name} follows no leader")
         if isinstance(call, OnBehalf):
@@ -181,6 +185,7 @@ class Server(Handler):
             return None
         member = self.host.status()
         status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm)
+        status.syncs = self.host.latency.all_syncs
         self.app.describe(status, call.viewer)
         return status
 
@@ -273,8 +278,10 @@ class Server(Handler):
             link.send(Lead(self._told or 0, leads, rests, self.app.jam, self._told_strain_s))
 
 
-def _refusal_of(greeting: Greeting, view: View) -> Unauthorized | None:
-    """A node that has left may start again after another has taken its name."""
+def _refusal_of(greeting: Greeting, view: View) -> TallyhouseError | None:
+    """A node may start again after the formats have switched, or after another has taken its name."""
+    if cause := outdated(greeting.node, greeting.release, view.formats):
+        return ProtocolError(cause)
     info = view.nodes.get(greeting.node)
     if info is None or greeting.joined[0] >= info.joined:
         return None
@@ -291,11 +298,25 @@ async def main(
     allow_for: Callable[[Callable[[], int]], None] = lambda open_rounds: None,
 ) -> None:
     """`allow_for` is the garbage collector's."""
-    server = Server(config, group)
+    try:
+        await _serve(Server(config, group), stop, allow_for)
+    except* NewerFormatError as errors:
+        await refuse_links(config, group, errors.exceptions[0], stop)
+
+
+async def _serve(server: Server, stop: asyncio.Event, allow_for: Callable[[Callable[[], int]], None]) -> None:
+    config = server.config
     if isinstance(app := server.app, ShardApp):
         allow_for(lambda: len(app.service.machine.open))
-    listener = listen_as_group(config.listen(REPLICA_PORT), group, config.server_tls(), server)
-    async with running(server.host.run(), server.mesh.run(), server.app.run(), server.beat(), server.probe()):
-        await stop.wait()
-        await server.hand_over()
+    listener = listen_as_group(config.listen(REPLICA_PORT), server.group, config.server_tls(), server)
+    loops = server.host.run(), server.mesh.run(), server.app.run(), server.beat(), server.probe()
+    try:
+        async with running(*loops):
+            await stop.wait()
+            await server.hand_over()
+            listener.close()
+    except* NewerFormatError:
         listener.close()
+        for link in list(server.links):
+            link.close()
+        raise

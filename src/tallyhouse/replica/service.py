@@ -10,9 +10,11 @@ from functools import cached_property
 
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.consensus.disk import Stored
-from tallyhouse.consensus.machine import ASTRAY_ADVICE
+from tallyhouse.consensus.latency import Latency
+from tallyhouse.consensus.machine import CORRUPT_ADVICE
 from tallyhouse.consensus.service import AstrayError
 from tallyhouse.errors import NotLeader
+from tallyhouse.formats.numbers import FIRST_KEPT_FORMAT
 from tallyhouse.model.clock import ReplicaClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.anchor import Anchor
@@ -20,7 +22,7 @@ from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.replica.starvation import LargeEntries, burden_s
 from tallyhouse.rounds import regrouping
-from tallyhouse.rounds.replicated.entry import FORMAT, Entry
+from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
@@ -29,6 +31,7 @@ from tallyhouse.wire.history import Record, one_by_one
 
 REST_TIMES = 5  # as long as a piece of a snapshot took, so that it slows the loop by a sixth at most
 LONGEST_REST_S = 0.06
+LIGHT_ENTRY_BYTES = 64 << 10  # a disk or a link takes about as long over these as over none
 STRAIN_S = 0.4  # it leaves a failover within the second by which a seal may be late
 
 log = logging.getLogger(__name__)
@@ -49,6 +52,7 @@ class StoredShard(Shard):
     reinstating: Sequence[Record] = ()  # for the next entry, if their keys are `unchanged`
     unchanged: Set[bytes] = frozenset()  # keys that are being looked up, less those that were stored since
     _mends = 0
+    _entry_bytes = 0  # of the last
     _rested_at = 0.0  # in the CPU time of the snapshots' thread
     _followed: Cuts | None = None  # as the archive was last told
     _coming_term: int | None = None
@@ -67,24 +71,24 @@ class StoredShard(Shard):
 
     @contextmanager
     def while_sound(self) -> Iterator[None]:
-        """Refuses a call if the state is astray at any time before its reply or its error."""
+        """Refuses a call if the state is corrupt at any time before its reply or its error."""
         mends = self._mends
         try:
-            self._refuse_if(self.is_astray)
+            self._refuse_if(self.is_corrupt)
             yield
         except Exception:
-            self._refuse_if(self.is_astray or self._mends != mends)
+            self._refuse_if(self.is_corrupt or self._mends != mends)
             raise
-        self._refuse_if(self.is_astray or self._mends != mends)
+        self._refuse_if(self.is_corrupt or self._mends != mends)
 
     @staticmethod
-    def _refuse_if(is_astray: bool) -> None:
-        if is_astray:
+    def _refuse_if(is_corrupt: bool) -> None:
+        if is_corrupt:
             raise NotLeader("this replica's state differs from its shard's")
 
     def keeping(self) -> Retention:
-        """A state that is astray lets nothing expire."""
-        return Retention(Machine() if self.is_astray else self.machine)
+        """A state that is corrupt lets nothing expire."""
+        return Retention(Machine() if self.is_corrupt else self.machine)
 
     def snapshot(self) -> Callable[[], memoryview]:
         self.store()
@@ -102,9 +106,9 @@ class StoredShard(Shard):
 
     def restore(self, data: bytes, now: float) -> None:
         self.store()
-        if self.is_astray:
+        if self.is_corrupt:
             self._mends += 1
-            self.set_aside()  # again, in case it went astray while this snapshot was being saved
+            self.set_aside()  # again, in case it became corrupt while this snapshot was being saved
         super().restore(data, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         self.recent.clear()
@@ -160,7 +164,8 @@ class StoredShard(Shard):
                 outage,
             )
         clock = max(self.clock.read(now), self.machine.clock)
-        return self._encoded(Entry(FORMAT, clock, outage=outage, term=self._coming_term, origin=self._origin))
+        first = Entry(self.next_format, clock, outage=outage, term=self._coming_term, origin=self._origin)
+        return self._encoded(first)
 
     def _encoded(self, entry: Entry) -> bytes:
         if self.reinstating:
@@ -170,7 +175,10 @@ class StoredShard(Shard):
         return super()._encoded(entry)
 
     def apply(self, entry: bytes, now: float) -> None:
+        self._entry_bytes = len(entry)
+        before = self.machine.migrated_to
         super().apply(entry, now)
+        self.needs_purge |= FIRST_KEPT_FORMAT <= before < self.machine.migrated_to
         self._large_entries.note(entry, now)
         self.anchor.note_entry(self.machine.clock, bool(self.machine.open))
         if (term := self._coming_term) is not None:
@@ -179,12 +187,16 @@ class StoredShard(Shard):
 
     def overrule(self, error: AstrayError) -> None:
         cause = sys.exception()
-        log.exception("the replica cannot apply its log: %s; %s", error, ASTRAY_ADVICE, exc_info=cause)
+        log.exception("the replica cannot apply its log: %s; %s", error, CORRUPT_ADVICE, exc_info=cause)
         super().overrule(error)
 
     def _seals_of(self, entry: Entry) -> list[SealRecord]:
         """One of each run is enough to wake its readers, who find the rest in `recent`."""
         return entry.seals
+
+    def hardware_s(self, latency: Latency) -> float:
+        """What distance and syncs added to the last entry, if a smaller one would have taken as long."""
+        return latency.commit_s if self._entry_bytes <= LIGHT_ENTRY_BYTES else 0.0
 
     def strain_s(self) -> float:
         """An election would only add to an overload: every gateway and every reader would start afresh."""
@@ -193,7 +205,8 @@ class StoredShard(Shard):
         return self.burden_s()
 
     def burden_s(self) -> float:
-        return max(burden_s(len(self.machine.open)), self._large_entries.burden_s)
+        is_after_fault = self.leader is not None and self.leader.sessions.outlook.is_after_fault
+        return max(burden_s(len(self.machine.open), is_after_fault), self._large_entries.burden_s)
 
     @cached_property
     def _large_entries(self) -> LargeEntries:

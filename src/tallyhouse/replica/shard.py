@@ -5,6 +5,7 @@ import itertools
 import logging
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from time import monotonic, thread_time
@@ -12,7 +13,10 @@ from typing import Any
 
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.consensus.placement import SHORT_OF_CPU, SHORT_OF_DISK
-from tallyhouse.errors import NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.errors import Conflict, NotFound, NotLeader, Overloaded, TallyhouseError, Unavailable
+from tallyhouse.formats.numbers import Formats
+from tallyhouse.formats.older import as_of
+from tallyhouse.model.explaining.timeline import Times
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import Viewer, listed_name, sees_job
 from tallyhouse.replica import withdrawn
@@ -20,31 +24,39 @@ from tallyhouse.replica.anchor import Anchor, check_clock
 from tallyhouse.replica.app import App, Replica
 from tallyhouse.replica.crowding import Crowding
 from tallyhouse.replica.demand import Demand
-from tallyhouse.replica.history import upgrading
+from tallyhouse.replica.following.feeder import Feeder
+from tallyhouse.replica.following.inputs import Sources
+from tallyhouse.replica.history import ages, repeats, upgrading
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
 from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.exports import Exports
+from tallyhouse.replica.history.objects import Objects
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.replica.history.reads import Reads
 from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.replica.history.reinstating import Reinstater
+from tallyhouse.replica.history.tables import Tables
+from tallyhouse.replica.history.times import read_times
 from tallyhouse.replica.history.unshelving import Unshelver
-from tallyhouse.replica.history.unspooling import Unspooler
+from tallyhouse.replica.history.unspooling import Unspooler, sparing_others
 from tallyhouse.replica.intake import Intake
+from tallyhouse.replica.leader_probe import LeaderProbe
 from tallyhouse.replica.listing import page_of
 from tallyhouse.replica.round_errors import RoundErrors
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.service import StoredShard
-from tallyhouse.replica.sounding import Sounding
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
 from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Answered, Command
-from tallyhouse.rounds.replicated.jobs import NO_SUCH_JOB, is_repeat
-from tallyhouse.rounds.replicated.machine import Answer
+from tallyhouse.rounds.replicated.following.links import described
+from tallyhouse.rounds.replicated.job_table import NO_SUCH_JOB
+from tallyhouse.rounds.replicated.jobs import check_change, is_repeat
+from tallyhouse.rounds.replicated.keeping import trims
+from tallyhouse.rounds.replicated.shard_state import Answer
 from tallyhouse.rounds.replicated.specs import changed_spec
 from tallyhouse.rounds.replicated.stamps import labels_of
 from tallyhouse.rounds.replicated.state import Job
@@ -53,6 +65,7 @@ from tallyhouse.wire.backup import BackupCall, Export, ExportHistory, Place, Rea
 from tallyhouse.wire.calls import (
     AbandonGaps,
     ChangeJob,
+    ChooseVersion,
     ConfirmJob,
     ConfirmUnlisted,
     CreateJob,
@@ -60,12 +73,12 @@ from tallyhouse.wire.calls import (
     DescribeRound,
     FindKey,
     FindShort,
-    FindUse,
-    FindVersions,
     JobCall,
+    JobSize,
     ListJobs,
     ListNames,
     NamedJob,
+    PlanTrim,
     ReadClock,
     ReadCount,
     ReadDetail,
@@ -74,18 +87,24 @@ from tallyhouse.wire.calls import (
     ReadInputs,
     ReadPage,
     ReadSeals,
+    ReadSizes,
+    ReadTable,
+    ReadTimes,
     ReadWaiting,
     Recall,
     ReplicaStatus,
     ShardCall,
+    ShardSizes,
     Submit,
     SubmitMany,
     TakeTurn,
+    TrimJob,
 )
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.disks import DiskRoom
 from tallyhouse.wire.history import HistoryCall, ReadLineage, Reinstate
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
+from tallyhouse.wire.pins import PinCall
 from tallyhouse.wire.transport.link import Link
 
 CLOCK_S = 0.1
@@ -99,7 +118,7 @@ log = logging.getLogger(__name__)
 
 class ShardApp(App):
     service: StoredShard
-    calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall
+    calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall | PinCall
     notices = Routes.notices | Clock | ClockEstimate | DiskRoom
 
     def __init__(self, replica: Replica) -> None:
@@ -113,6 +132,7 @@ class ShardApp(App):
             config.name,
             peers.silent_s,
             is_starved=lambda: replica.host.stalls.is_starved,
+            hardware_s=lambda: self.service.hardware_s(replica.host.latency),
             wall_time=time.time,
             on_error=RoundErrors().note,
             age_s=lambda clock: self.service.clock.read(monotonic()) - clock,
@@ -120,6 +140,8 @@ class ShardApp(App):
         self.service = shard = StoredShard(
             config.cluster, self._anchor.clock, self._surroundings, random.Random()
         )
+        shard.stalls.last_ran = self._anchor.last_ran
+        shard.wanted_format = lambda: replica.mesh.view.formats.shard or shard.machine.format
         self.archive = shard.archive = Archive(
             config.data / "history",
             config.cluster,
@@ -127,17 +149,26 @@ class ShardApp(App):
             peers,
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
-        self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_astray
+        self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_corrupt
         shard.anchor, shard.recent, self.archive.keeping = self._anchor, RecentSeals(), shard.keeping
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
-        self._sounding = Sounding(replica)
+        self._leader_probe = LeaderProbe(replica)
         self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
         self._unspooler = Unspooler(shard, self.archive, self._commit)
+        self._objects = Objects(shard, self.archive, self._commit)
+        self._feeder = Feeder(
+            shard, self.archive, Sources(self.archive, shard.recent), self._objects, self._commit
+        )
         self._reinstater = Reinstater(shard, self.archive, peers, self._barrier)
         self._disks = Disks(config.name, self.archive)
-        self._intake = Intake(shard, self.archive, self._leader, self._commit, self._turns, self._disks)
-        self._exports = Exports(shard, self.archive, lambda: replica.host.status().applied)
+        self._surroundings.disk_refusal = lambda job: self._disks.share_refusal(job, replica.mesh.view)
+        self._intake = Intake(
+            shard, self.archive, self._leader, self._commit, self._turns, self._disks, self._objects
+        )
+        self._exports = Exports(
+            shard, self.archive, lambda: replica.host.status().applied, replica.config.name
+        )
         self._routes: Routes = Routes(replica, shard)
         self.leeway_s, self.idle_nodes = self._routes.leeway_s, self._routes.idle_nodes
         self._demand: Demand | None = None
@@ -168,6 +199,8 @@ class ShardApp(App):
             tasks.create_task(withdrawn.stop_at_timeouts(self.service, self._clock, self._change_fully))
             tasks.create_task(self._unshelver.run())
             tasks.create_task(self._unspooler.run())
+            tasks.create_task(self._objects.run())
+            tasks.create_task(self._feeder.run())
             tasks.create_task(self._check_clock())
             tasks.create_task(self._reinstater.run())
             while True:
@@ -193,6 +226,7 @@ class ShardApp(App):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
             self._anchor.hear_leader(message.term, message.now, message.stood_still, monotonic())
+            self.service.stalls.sign(message.now + message.stood_still, is_own=False)
             if self.service.clock.may_be_ahead:
                 self._doubts_clock.set()
             self._surroundings.start_rate, self._surroundings.pressure = message.start_rate, message.pressure
@@ -208,14 +242,16 @@ class ShardApp(App):
         elif shard.leader:
             self._routes.send_updates()
         elif monotonic() - shard.clock.heard_at > 3 * CLOCK_S:
-            for link in self._peers():  # after each step, so that it arrives between a trial and a vote
+            for link in self._peers():  # after each step, so that it arrives between a pre-vote and a vote
                 link.send(self._anchor.estimate(monotonic()))
         shard.store()
         shard.seals = []
         self._confirmer.flush()
-        self._sounding.look(monotonic())
+        self._leader_probe.look(monotonic())
         self._unshelver.flush()
         self._unspooler.flush()
+        self._objects.flush()
+        self._feeder.flush()
         self._reinstater.flush()
 
     def go_on_without(self, gone: list[str]) -> None:
@@ -232,13 +268,11 @@ class ShardApp(App):
         with self.service.while_sound():
             if isinstance(call, HistoryCall | ExportHistory | ReadLineage | AbandonGaps):  # need no leader
                 return await self._answer(call)
-            return await self._confirmer.once_compared(self._answer(call))
+            return await self._confirmer.once_compared(self._objects.around(call, self._answer))
 
     async def _answer(self, call: Any) -> Any:
-        if self._demand and isinstance(call, Submit | SubmitMany | FindVersions):
-            self._demand.note_call(call.job, self._clock())
-        if self._demand and isinstance(call, Submit | SubmitMany | ChangeJob | CreateJob):
-            self._demand.uses.note(call, self._clock())
+        if self._demand and isinstance(call, Submit | SubmitMany | ChooseVersion):
+            self._demand.note_call(call.job, self._clock(), call.version)
         match call:
             case ReadSeals():
                 return await self._reads.seals(call)
@@ -248,15 +282,19 @@ class ShardApp(App):
                 return await self._intake.submit_many(call)
             case FindKey():
                 return await self._intake.find(call)
-            case FindVersions():
+            case ChooseVersion():
                 await self._confirmer.leads(monotonic())
-                return await self._intake.versions(call)
+                return await self._intake.choose_version(call)
             case ReadDetail():
                 return await self._reads.detail(call)
             case ReadDetails():
                 return await self._reads.details(call)
             case ReadInputs():
                 return await self._reads.inputs(call)
+            case ReadTable():
+                return await Tables(self.archive, self._reads, lambda: self.service.leader).page(call)
+            case ReadTimes():
+                return await self._times(call)
             case ReadPage():
                 return await self._reads.page(call)
             case Recall():
@@ -268,14 +306,17 @@ class ShardApp(App):
                 return await self._create(call)
             case ChangeJob():
                 return await self._change_fully(call)
+            case PlanTrim():
+                return await self._plan_trim(call)
+            case TrimJob():
+                return await self._log([call])
+            case ReadSizes():
+                return await self._sizes(call.viewer)
             case ConfirmUnlisted():
                 await self._commit([call])
                 return None
             case ReadCount():
                 return await self._intake.count(call.job)
-            case FindUse():
-                await self._barrier()
-                return self._leaders_demand().uses.find(call, self._clock())
             case TakeTurn():
                 await self._intake.job(call.job)
                 await self._turns.take(call)
@@ -318,6 +359,8 @@ class ShardApp(App):
                 return Place(self.service.machine.epoch, self.replica.host.status().applied)
             case _ if isinstance(call, Export):
                 return await self._exports.answer(call)
+            case _ if isinstance(call, PinCall):
+                return await self._objects.answer(call)
             case Reinstate():
                 return await self._reinstater.take(call)
             case ReadLineage():
@@ -329,8 +372,9 @@ class ShardApp(App):
 
     def describe(self, status: ReplicaStatus, viewer: Viewer) -> None:
         machine = self.service.machine
-        status.whole = self.archive.whole and not (self.archive.has_strays or self.service.is_astray)
+        status.whole = self.archive.whole and not (self.archive.has_strays or self.service.is_corrupt)
         status.alarm = status.alarm or self.archive.alarm or self._disks.own_refusal
+        status.led_badly = self._starvation.led_badly(monotonic())
         seen = [job for job in machine.jobs.values() if sees_job(viewer, job.spec.team)]
         status.jobs, status.load = sum(not job.ended for job in seen), sum(job.load for job in seen)
         status.still_listed = dict(itertools.islice(machine.jobs.still_listed.items(), TOLD_DELETIONS))
@@ -339,8 +383,40 @@ class ShardApp(App):
         if leader := self.service.leader:
             gauges |= {"lag_seconds": leader.overload.lag_s, "overloaded": int(leader.overload.is_on)}
             gauges["slowed_jobs"] = leader.fleet.throttles.slowed_jobs(viewer)
+            if self.replica.mesh.view.team_max_bytes and self.archive.has_all_sizes:
+                status.team_bytes = teams = Counter[str]()
+                for job in seen:
+                    teams[job.spec.team] += self.archive.sizes.get(job.id, 0) * (job.state != "deleted")
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
-        status.seals = self.service.seal_totals
+        status.commits = self.service.commits
+        status.seals, status.formats = self.service.seal_totals, Formats(shard=machine.migrated_to)
+
+    async def _times(self, call: ReadTimes) -> Times:
+        """Only the leader knows of the latest stalls."""
+        await self._confirmer.leads(monotonic())
+        job, seal = await self._reads.seal(call.job, call.round)
+        unlogged = self.service.stalls.known(self.service.calendar(monotonic()))
+        return await read_times(self.archive, job, seal, unlogged)
+
+    async def _sizes(self, viewer: Viewer) -> ShardSizes:
+        await self._confirmer.leads(monotonic())
+        await self.archive.measure()
+        sizes, growth = self.archive.sizes, self.archive.growth
+        jobs = [
+            JobSize(job.name, job.spec.team, sizes.get(job.id, 0), growth.per_day(job.id))
+            for job in self.service.machine.jobs.values()
+            if job.state != "deleted" and sees_job(viewer, job.spec.team)
+        ]
+        return ShardSizes(jobs, not self.archive.has_all_sizes)
+
+    async def _plan_trim(self, call: PlanTrim) -> int:
+        job = await self._reads.job(call.job)
+        last = min(job.sealed, call.before_round - 1)
+        if call.before_s is not None:
+            since = self._clock() + self.service.machine.stood_still - call.before_s
+            last = min(last, await ages.last_started_before(self.archive, job, since))
+        trims.check(job, last)
+        return max(last, job.trimmed)
 
     async def _create(self, call: CreateJob) -> JobInfo:
         if call.job not in self.service.machine.jobs:
@@ -367,19 +443,21 @@ class ShardApp(App):
         if is_repeat(job, call):
             await self._barrier()
             return self._info(job)
-        job.stamps.check(call.seen, labels)
+        check_change(job, call)
         stamping: list[Command | None] = []
         if call.resent and call.seen is not None:
             stamping.append(Answered(job.id, [(label, b"", call.seen) for label in labels]))
         spec = changed_spec(job.spec, call)
         try:
             if call.spec and not job.ended:
-                self._leader().check_room(job.id, spec)
-        except Overloaded:
+                (leader := self._leader()).check_room(job.id, spec)
+                await repeats.check_update(self.service.machine, self.archive, job, spec)
+                self._intake.check_led_by(leader)
+        except (Overloaded, Conflict):
             if stamping:
                 await self._commit([*stamping, None])
             raise
-        return await self._log([await self._unspooler.sparing_others(job, call), *stamping])
+        return await self._log([await sparing_others(self.archive, job, call), *stamping])
 
     async def _log(self, commands: list[Command | None]) -> JobInfo:
         """The job as the first leaves it."""
@@ -394,6 +472,7 @@ class ShardApp(App):
 
     async def _commit(self, commands: list[Command | None]) -> list[Answer | None]:
         """Each command's answer, in order. None only proves that this replica leads, or raises."""
+        as_of(commands, self.service.next_format)  # which refuses what no entry could hold yet
         answers: list[Answer | None] = [None] * len(commands)
         unanswered = set(range(len(commands)))
 
@@ -446,7 +525,7 @@ class ShardApp(App):
             blocked = leader.fleet.throttles.explain(job) or self._leaders_demand().explain(
                 job, self._clock()
             )
-        return job.info(self.replica.group, job.restored_wait if job.held else blocked or job.restored_wait)
+        return described(jobs, job, job.info(self.replica.group, job.restored_wait or blocked))
 
     def _log_alarm(self) -> None:
         if (alarm := self.archive.alarm) != self._logged_alarm:
@@ -457,18 +536,20 @@ class ShardApp(App):
     def _survey(self) -> None:
         group, blocked = self.replica.group, self._disks.own_refusal
         extra_s = self.replica.mesh.stalls.extra_s - 2 * self.service.burden_s()
+        self._starvation.measure(thread_time(), monotonic())
         is_starved = self._starvation.is_unfit(extra_s, self.leading is not None, monotonic())
         is_starved |= self._follows_a_pressed_leader and self._strain.is_saturated
         links = self.replica.mesh.links.items()
         trips = {node: took_s for (of, node), link in links if of == group and (took_s := link.round_trip_s)}
         self._surroundings.network_lag_s = self._crowding.lag_s(trips, monotonic())
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
-        self.replica.host.set_cramped(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
+        self.replica.host.set_shortage(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._disks.tell(self._peers())
         self._surroundings.blocked = self._disks.refusal(self.replica.host.status().members)
         self._surroundings.is_disk_behind = self.archive.is_behind
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view
+        self._surroundings.store_alarm = self.replica.config.read_store_alarm() if view.store else ""
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())
         self._surroundings.members, self._surroundings.groups = view.nodes, view.groups
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
@@ -477,6 +558,7 @@ class ShardApp(App):
         now, surroundings = self.service.clock.read(monotonic()), self._surroundings
         stood_still = self.service.machine.stood_still
         self._anchor.hear_leader(leader.term, now, stood_still, monotonic())
+        self.service.stalls.sign(now + stood_still, is_own=True)
         for link in self._peers():
             link.send(Clock(leader.term, now, surroundings.start_rate, surroundings.pressure, stood_still))
 

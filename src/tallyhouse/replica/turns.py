@@ -22,12 +22,19 @@ class _Turn(NamedTuple):
 class Turns:
     def __init__(self) -> None:
         self._locks = WeakValueDictionary[int, asyncio.Lock]()  # by job, so that a burst delays no other
+        self._queue_locks = WeakValueDictionary[int, asyncio.Lock]()
         self._turns: dict[int, _Turn] = {}
 
     @contextlib.asynccontextmanager
     async def changing(self, call: ChangeJob) -> AsyncIterator[None]:
         async with contextlib.nullcontext() if self._has_turn(call) else self._lock(call.job):
-            yield
+            may_change_judges = "version" in call.spec or "needs" in call.spec
+            async with self.at_queue(call.job) if may_change_judges else contextlib.nullcontext():
+                yield
+
+    def at_queue(self, job: int) -> asyncio.Lock:
+        """Held from comparing queued or new inputs with their keys' rounds until the outcome commits."""
+        return self._queue_locks.setdefault(job, asyncio.Lock())
 
     def bars(self, call: Submit) -> bool:
         """Whether it would replace a key in another call's turn. Held, it would block its front's line."""

@@ -62,7 +62,9 @@ async def seal_early(
         some = numbers[start : start + STEP_INPUTS]
         inputs = await unspooling.read(archive, job, some)
         inputs |= {n: job.queued(n) for n in some if job.opened < n <= job.opened + len(job.queue)}
-        keyed = {number: asked.withdrawn for number, asked in inputs.items() if asked.key is not None}
+        keyed = {
+            n: asked.withdrawn for n, asked in inputs.items() if asked.key is not None and not asked.withheld
+        }
         await commit([SealWithdrawn(job.id, _seals(cluster, shard, job, keyed)), None])
 
 

@@ -11,19 +11,21 @@ from operator import attrgetter
 from msgspec.msgpack import encode
 
 from tallyhouse.consensus.service import AstrayError
+from tallyhouse.formats.older import as_of
+from tallyhouse.histograms import Durations
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.seal_totals import SealTotals
-from tallyhouse.rounds import agreement
 from tallyhouse.rounds.abridging import abridged
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.presence.gateways import Name
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.regrouping import Review
-from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.rounds.replicated.entry import Entry, decode_entry
+from tallyhouse.rounds.replicated import agreement, snapshot
+from tallyhouse.rounds.replicated.entry import FORMAT, Entry, decode_entry
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.stall_log import StallLog
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S, Report
 
 _SUMS = {
@@ -43,11 +45,14 @@ class Shard:
         self.clock = clock
         self.machine = Machine()
         self.review = Review()  # of the log that it started with
-        self.is_astray = False  # its state is not the shard's, and must answer nothing
+        self.is_corrupt = False  # its state is not the shard's, and must answer nothing
         self.leader: Leader | None = None
+        self.wanted_format: Callable[[], int] = lambda: 0  # the cluster's, which its leader switches to
         self.seals: list[SealRecord] = []
         self.counters: dict[str, float] = defaultdict(float)  # of what it did as leader
         self.seal_totals: dict[str, SealTotals] = defaultdict(SealTotals)  # likewise, by team
+        self.commits = Durations()  # likewise, from proposing an entry to applying it
+        self.stalls = StallLog()
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
 
@@ -75,7 +80,7 @@ class Shard:
     def apply(self, entry: bytes, now: float) -> None:
         """The leader too applies the logged bytes, and none of the objects that it made them from."""
         decoded = decode_entry(entry)
-        snapshot.check_format(decoded.format)
+        is_leaders = not self._lacks_format
         self.clock.at_least(decoded.clock, now)
         try:
             agreement.check(self.machine, decoded)
@@ -83,17 +88,23 @@ class Shard:
         except MemoryError:  # which says nothing of the state
             raise
         except Exception as error:
-            astray = AstrayError(str(error) if isinstance(error, AstrayError) else repr(error))
-            self.overrule(astray)
-            raise astray from error
+            failure = AstrayError(str(error) if isinstance(error, AstrayError) else repr(error))
+            self.overrule(failure)
+            raise failure from error
         self._surroundings.marks.prepare(decoded.names, self.machine.names)
         self.seals += self._seals_of(decoded)
-        if self.leader:
+        if self.clock.has_had_leader and decoded.clock:  # or it is replaying its log, or the shard is new
+            self.stalls.applied(self.machine.calendar, self.calendar(now), bool(self.leader), decoded.stalls)
+        if self.leader and is_leaders:
+            self.commits.add(self.clock.read(now) - decoded.clock)
             self.leader.applied(decoded, answers, self.clock.read(now))
             for job_id, seals in groupby(decoded.seals, attrgetter("job_id")):
                 self._count(job_id, [seal for seal in seals if not seal.cancelled])
             for place, alike in decoded.alike.items():
                 self._count_alike(decoded.seals[place], alike.elapsed)
+
+    def calendar(self, now: float) -> float:
+        return self.clock.read(now) + self.machine.stood_still
 
     def digest(self) -> int | None:
         return agreement.digest_of(self.machine) if self.machine.migrated_to > 6 else None
@@ -108,7 +119,7 @@ class Shard:
         return None
 
     def overrule(self, error: AstrayError) -> None:
-        self.is_astray, self.machine.records, self.seals = True, [], []
+        self.is_corrupt, self.machine.records, self.seals = True, [], []
 
     def _seals_of(self, entry: Entry) -> list[SealRecord]:
         return entry.all_seals()
@@ -149,7 +160,7 @@ class Shard:
     def restore(self, data: bytes, now: float) -> None:
         old, self.machine = self.machine, snapshot.restore(data)
         old.close()
-        self.is_astray = False
+        self.is_corrupt = False
         names, self._surroundings.marks = self.machine.names, NameMarks()
         self._surroundings.marks.prepare([*names.older, *names.newer], names)
         self.clock.at_least(self.machine.clock, now)
@@ -163,6 +174,7 @@ class Shard:
     def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.clock.at_least(self.machine.clock, now)
         self.clock.heard(term, self.clock.read(now), now)
+        self.stalls.lead(self.calendar(now), self.machine.calendar)
         self.leader = Leader(
             self._cluster,
             term,
@@ -177,22 +189,44 @@ class Shard:
     def follow(self, now: float) -> None:
         leader, self.leader = self.leader, None
         if leader:
+            self.stalls.follow()
             leader.resign()
 
     def propose(self, now: float) -> bytes | None:
         clock = max(self.clock.read(now), self.machine.clock)
-        entry = self.leader.propose(clock) if self.leader else None
+        if self.leader is None:
+            return None
+        if self._lacks_format:  # its clock stays at 0, by which later leaders know that it is new
+            return self._encoded(Entry(self.next_format, 0.0))
+        is_switch = self.wanted_format() and self.next_format > self.machine.migrated_to
+        entry = Entry(self.next_format, clock) if is_switch else self.leader.propose(clock)
+        calendar, outlook = clock + self.machine.stood_still, self.leader.sessions.outlook
+        self.stalls.sign(calendar, is_own=True)
+        is_busy, is_behind = bool(self.machine.open), bool(outlook.lagging or outlook.taking_over)
+        self.stalls.hear(is_busy and is_behind, is_busy and outlook.hears_none, calendar)
         if entry is None:
             return None
-        if self.leader and self.leader.term != self.machine.cuts[-1].term:
+        entry.stalls = self.stalls.due(calendar)
+        if self.leader.term != self.machine.cuts[-1].term:
             entry.term = self.leader.term
         if entry.names:
             entry.names = self.machine.names.news(entry.names, entry.clock)
         return self._encoded(entry)
 
+    @property
+    def _lacks_format(self) -> bool:
+        """A new shard logs one at once, or a leader of a later release could begin it on its own."""
+        return not (self.machine.migrated_to or self.machine.clock) and bool(self.wanted_format())
+
+    @property
+    def next_format(self) -> int:
+        """A node that cannot write the wanted one is about to lose its links."""
+        wanted = min(self.wanted_format(), FORMAT)
+        return max(wanted, self.machine.migrated_to) if wanted else self.machine.format
+
     def _encoded(self, entry: Entry) -> bytes:
         entry.digest = agreement.digest_of(self.machine)
-        return encode(abridged(entry, self.machine.open))
+        return encode(as_of(abridged(entry, self.machine.open), entry.format))
 
     def wake_at(self) -> float:
         # A hair late, so that rounding between the two clocks cannot wake it before its time.

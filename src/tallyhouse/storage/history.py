@@ -8,7 +8,7 @@ import itertools
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -17,16 +17,23 @@ from msgspec.structs import replace
 
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.storage import history_work, spans
+from tallyhouse.storage.folder import sync_path
+from tallyhouse.storage.history_copies import Receiver, Sender
 from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
 from tallyhouse.storage.history_strays import Strays
+from tallyhouse.storage.history_trims import Ranges, Trims
 from tallyhouse.wire.cuts import NO_CUTS, Cuts, agreed, is_behind
+from tallyhouse.wire.disks import RESERVE_BYTES
 from tallyhouse.wire.history import (
     AS_STORED,
+    JOB_BYTES,
     Copy,
+    CopyFiles,
     HistoryCall,
     HistoryReply,
     Keeping,
+    Piece,
     Record,
     Records,
     Row,
@@ -39,7 +46,11 @@ __all__ = ["History", "Record"]
 MAX_PENDING_BYTES = 128 << 20
 RECORD_OVERHEAD_BYTES = 256
 PACKED_OVERHEAD_BYTES = 96
+CROWD_NAMES = 1024  # that a write can take at once, in about 10 ms
+PIECE_RECORDS = 256
+_NO_JOB = bytes(JOB_BYTES)
 MAX_MENDS = 64
+LEAST_COPIED_BYTES = 32 << 20  # of files. Fewer are copied row by row.
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -54,6 +65,12 @@ class History:
         self.lacks_room = False  # to salvage the files that were set aside
         self.pending_bytes = 0
         self.damage = ""
+        self.sizes: dict[int, int] = {}  # bytes by job, as last measured
+        self.is_counted = False  # or else those lack some older rows
+        self.trims = Trims()
+        self.incoming = Receiver(folder.with_suffix(".incoming"), owner)
+        self.incoming.discard()  # what a crash has left
+        self._sender: Sender | None = None
         self.term: Callable[[], int] = lambda: 0  # the highest that its replica has heard of
         self._folder, self._owner, self._strays = folder, owner, Strays(folder, owner)
         self._cuts = NO_CUTS  # the state machine's, or the file's while the machine replays its way to those
@@ -135,6 +152,8 @@ class History:
 
     def answer(self, call: HistoryCall) -> HistoryReply:
         def step(file: HistoryFile) -> HistoryReply:
+            if isinstance(call, CopyFiles):
+                return HistoryReply(piece=self._piece(file, call))
             beyond_help = self.beyond_help() if isinstance(call, Copy) else ()
             return history_work.answer(file, call, self._blank, beyond_help)
 
@@ -142,6 +161,44 @@ class History:
 
     def copy_call(self, gaps: Spans) -> Copy:
         return Copy(gaps, self._use(lambda file: history_work.beside(file, gaps)))
+
+    def _piece(self, file: HistoryFile, call: CopyFiles) -> Piece | None:
+        """Only a whole history is sent, and to one replica at a time."""
+        may_begin = not (self._sender or call.piece or self.gaps() or self.has_strays or self.damage)
+        if may_begin and call.least_bytes <= _bytes_in(self._folder) <= call.most_bytes:
+            self._sender = Sender(call.name, self._folder, file, lambda: self._commit(file))
+        return self._sender.piece(call.piece) if self._sender and self._sender.name == call.name else None
+
+    def files_call(self, name: bytes) -> CopyFiles | None:
+        """For a history that lacks more than it has, and has nothing that is in doubt."""
+        missing, held = (sum(stop - start for start, stop in each) for each in (self.gaps(), self._stored))
+        if missing < held or self.doubted or self.has_strays:
+            return None
+        least_bytes = max(LEAST_COPIED_BYTES, _bytes_in(self._folder))
+        return CopyFiles(name, least_bytes, _free_bytes(self._folder.parent) - RESERVE_BYTES)
+
+    def adopt_incoming(self) -> bool:
+        """Take the copied files for its own, if their rows could be absorbed. Its newer rows are salvaged."""
+        call = self.copy_call(self.gaps())
+        try:
+            with closing(HistoryFile(self.incoming.folder, self._owner)) as new:
+                blank = HistoryReply(new.state.head, cuts=new.state.cuts)
+                reply = history_work.answer(new, call, blank, ())
+                if not reply.held or not self.can_use(reply) or new.state.doubted or new.has_displaced:
+                    return False
+                new.start_wipe()  # its pages may be from before the sender's own wipe reached them
+                new.commit()
+        except Damaged:
+            return False
+        self.close()
+        self._set_aside()
+        self.incoming.folder.rename(self._folder)
+        self._is_empty = False
+        sync_path(self._folder.parent)
+        with self._lock:
+            self._skips += 1
+        self.take_in()
+        return True
 
     def beyond_help(self) -> Spans:
         """The gaps that neither this replica's log nor a file that it set aside can fill."""
@@ -154,17 +211,32 @@ class History:
         """Sync what was added, and delete or wipe some of what must go. Returns whether more is due."""
 
         def store(file: HistoryFile) -> None:
-            if self._applied or file.is_unclaimed:
+            if has_indexed := not self._applied and bool(file.state.unindexed):
+                file.packs.index_some()
+            if self._applied or file.is_unclaimed or has_indexed:
                 self._commit(file)
 
         def shrink(file: HistoryFile) -> bool:
             step = history_work.Step(file)
-            history_work.expire(step, now, keeping)
+            if not self.incoming.has_begun:  # those files may have a row that an expired one replaced
+                history_work.expire(step, now, keeping)
             if step.rows:
                 self._commit(file)
+            passes = self._trim_passes(keeping, now)
+            may_trim = self.trims.step(
+                history_work.Step(file), passes, keeping, now, lambda: self._commit(file)
+            )
             if file.state.unwiped:  # after every step, since nothing else empties the WAL during a wipe
                 file.wipe_some()
-            return step.is_full or file.state.unwiped
+            if self._sender and not self._sender.tend(now):
+                self._sender = None
+            if file.state.sizes.uncounted:
+                file.count_some()
+                if not file.state.sizes.uncounted:
+                    self._commit(file)
+            self._note_sizes(file)
+            may_wipe = file.state.unwiped and not file.is_frozen
+            return step.is_full or may_wipe or may_trim or not self.is_counted
 
         try:
             self._use(store)
@@ -172,9 +244,31 @@ class History:
             more_due = self._use(shrink, with_pending=False)
         return more_due
 
+    def _trim_passes(self, keeping: Keeping, now: float) -> dict[Hashable, Ranges]:
+        """One is made at once, and another once every trimmed record has come, by the log or from a peer."""
+        skips = None if self.gaps() else self._skips
+        with self._lock:
+            come = min([self._logged, *(start - 1 for start, _ in self._queued + self._shed)])
+        return {(each, skips if each.seq <= come else None): each.ranges for each in keeping.trimmed(now)}
+
+    def measure(self) -> None:
+        """Bring `sizes` up to all that was added."""
+        self._use(self._note_sizes)
+
+    def _note_sizes(self, file: HistoryFile) -> None:
+        self.sizes, self.is_counted = dict(file.state.sizes.by_job), not file.state.sizes.uncounted
+
     def take_in(self) -> None:
         """Put what was added in the file's open transaction, which the next read would have to wait for."""
         self._use(lambda file: None)
+
+    def take_in_piece(self) -> bool:
+        """Likewise for the first few, if a crowd of workers' names is waiting. Returns whether one was."""
+        with self._lock:
+            waiting = self._pending[self._applied : self._applied + 2 * CROWD_NAMES]
+        if is_crowd := sum(map(_is_name, waiting)) > CROWD_NAMES:
+            self._use(self._apply_piece, with_pending=False)
+        return is_crowd
 
     def flush(self) -> None:
         """Sync everything that was added, or raise OSError."""
@@ -290,7 +384,7 @@ class History:
         """Let go of the file. Pending records stay pending, and the next use opens it again."""
         if self._file:
             self._file.close()
-        self._file, self._applied = None, 0
+        self._file, self._sender, self._applied = None, None, 0
 
     def _is_on_its_way_to(self, cuts: Cuts) -> bool:
         """Whether the state machine may yet reach the cuts of a file that it wrote before a restart."""
@@ -424,6 +518,14 @@ class History:
         self._applied, self._applied_bytes = self._applied + len(records), size
         file.state.held = spans.union(file.state.held, queued)
 
+    def _apply_piece(self, file: HistoryFile) -> None:
+        with self._lock:
+            records = self._pending[self._applied : self._applied + PIECE_RECORDS]
+        file.add_all(records)
+        self._applied_bytes = _size_bytes(records) + (self._applied_bytes if self._applied else 0)
+        self._applied += len(records)
+        file.state.held = spans.union(file.state.held, _spans_of(records))
+
     def _commit(self, file: HistoryFile) -> None:
         state = file.state
         with self._lock:
@@ -466,6 +568,11 @@ def _free_bytes(folder: Path) -> int:
 
 def _bytes_in(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.glob("*"))
+
+
+def _is_name(each: Record | Records) -> bool:
+    """Only those belong to no job."""
+    return isinstance(each, Record) and each.key.startswith(_NO_JOB)
 
 
 def _span_of(each: Record | Records) -> tuple[int, int]:

@@ -42,7 +42,7 @@ class Bodies:
         self._ends: dict[tuple[bytes, float], tuple[int, int]] = {}  # a file and offset, by kind of body
 
     def remove_uncommitted(self) -> None:
-        first = _name(self.count + 1)
+        first = name_of(self.count + 1)
         for name in self._folder.names():
             if name.startswith(PREFIX) and name >= first:
                 self._folder.remove(name)
@@ -76,7 +76,7 @@ class Bodies:
 
     def sync(self) -> None:
         for file, bodies in self._unwritten.items():
-            self._folder.write(_name(file), 0, list(bodies.values()))
+            self._folder.write(name_of(file), 0, list(bodies.values()))
         if self._unwritten:
             self._folder.sync()
         self._unwritten, self._ends = {}, {}
@@ -86,7 +86,7 @@ class Bodies:
         if place.file in self._unwritten:
             return self._unwritten[place.file].get(place.offset)
         try:
-            body = self._folder.read(_name(place.file), place.offset, place.size)
+            body = self._folder.read(name_of(place.file), place.offset, place.size)
         except FileNotFoundError:
             return None
         except OSError as error:
@@ -97,10 +97,14 @@ class Bodies:
 
     def remove(self, files: list[int]) -> None:
         for file in files:
-            self._folder.remove(_name(file))
+            self._folder.remove(name_of(file))
         if files:
             self._folder.sync()
 
 
-def _name(file: int) -> str:
+def name_of(file: int) -> str:
     return f"{PREFIX}{file:012d}"
+
+
+def numbers_in(folder: DiskFolder) -> list[int]:
+    return [int(name.removeprefix(PREFIX)) for name in folder.names() if name.startswith(PREFIX)]

@@ -7,7 +7,7 @@ a damaged tree no longer finds. So every search is made in two separate trees, w
 import contextlib
 import math
 from collections.abc import Sequence
-from itertools import compress
+from itertools import chain, compress
 from operator import attrgetter
 from pathlib import Path
 
@@ -18,16 +18,22 @@ from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
 from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
+from tallyhouse.storage.history_filter import KeyFilter
 from tallyhouse.storage.history_packs import PACKS_SCHEMA, Pack, Packs, packed
+from tallyhouse.storage.history_sizes import Sizes, row_bytes
 from tallyhouse.storage.history_wipe import PAGE_BYTES, Wiper
 from tallyhouse.storage.record import ForeignDataError
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
 from tallyhouse.wire.history import DROP, Keeping, Record, Records, Row, Spans
 
-VERSION = 4
+VERSION = 5
+DATABASE = "history.sqlite"
 PAGE_ROWS = 256
 LAST_SEQ = 2**63 - 1
 LOOKUP_KEYS = 1024
+SAMPLE_GAP = 16  # keys, which is half a full pack
+BULK_KEYS = 50_000  # packed since it was opened, after which it gets a filter, and keys may wait
+COUNTED_ROWS = 2048  # in one step
 
 _CHECKPOINTS = "wal_autocheckpoint = 4096"
 _FULL_VACUUM = 1  # as SQLite reports the setting below, which gives the file its pointer maps
@@ -57,12 +63,14 @@ _SCHEMA = [
     "CREATE INDEX by_file ON apart (file)",
     *PACKS_SCHEMA,
 ]
-_STATEMENTS = {1: 6, 2: 6, 3: 8, VERSION: len(_SCHEMA)}  # of those, in each version
+_STATEMENTS = {1: 6, 2: 6, 3: 8, 4: len(_SCHEMA), VERSION: len(_SCHEMA)}  # of those, in each version
 _FIND = """SELECT
     group_concat(coalesce((SELECT seq FROM records INDEXED BY by_key WHERE key = column1),
-        (SELECT seq FROM packed INDEXED BY sqlite_autoindex_packed_1 WHERE key = column1), 0)),
+        (SELECT seq FROM packed INDEXED BY sqlite_autoindex_packed_1 WHERE key = column1),
+        (SELECT seq FROM waiting WHERE key = column1), 0)),
     group_concat(coalesce((SELECT seq FROM records INDEXED BY by_key_again WHERE key = column1),
-        (SELECT seq FROM packed INDEXED BY packed_again WHERE key = column1), 0))
+        (SELECT seq FROM packed INDEXED BY packed_again WHERE key = column1),
+        (SELECT seq FROM waiting WHERE key = column1), 0))
     FROM (VALUES {})"""
 _DELETE = "DELETE FROM records WHERE seq IN (VALUES {})"
 _PUT = "INSERT OR REPLACE INTO records SELECT * FROM (VALUES {}) WHERE column1"
@@ -74,8 +82,9 @@ _SMALL_DUE = """SELECT seq, key, due, checked FROM records WHERE length(checked)
 _KEYS = "SELECT key, seq FROM records {} WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SEQS = "SELECT seq FROM records {} WHERE seq >= ? AND seq < ? ORDER BY seq LIMIT ?"
 _BELOW = "SELECT seq FROM records {} WHERE seq > 0 AND seq < ? ORDER BY seq DESC LIMIT ?"
-_SIZE = """SELECT (SELECT total(length(checked)) FROM records WHERE seq = ?1)
-                + (SELECT total(size) FROM apart WHERE seq = ?1)"""
+_SIZES = """SELECT seq, CAST(ifnull(key, '') AS BLOB), ifnull(length(checked), 0)
+    + ifnull((SELECT CAST(size AS INTEGER) FROM apart WHERE apart.seq = records.seq), 0)
+    FROM records WHERE """
 
 
 class State(msgspec.Struct):
@@ -92,6 +101,8 @@ class State(msgspec.Struct):
     doubted: Spans = ()  # once held, but an abandoned record may have replaced or dropped a row there
     files: int = 0  # of large bodies, so far
     unused_files: list[int] = []  # as of this commit, and perhaps still on disk
+    unindexed: list[int] = []  # packs: see history_waiting.py
+    sizes: Sizes = msgspec.field(default_factory=Sizes)
 
 
 class _RowApart(Row, frozen=True):
@@ -100,12 +111,22 @@ class _RowApart(Row, frozen=True):
     place: Place | None = None
 
 
+class Changes(msgspec.Struct):
+    """Since a copy of the files began: see history_copies.py."""
+
+    pages: set[int] = set()  # of the database's own file, from 0
+    removed: list[int] = []  # files of large bodies
+    is_frozen: bool = False  # neither may change now
+
+
 class HistoryFile:
     """A connection that is always in a transaction. Close it after it raises Damaged or OSError."""
 
     def __init__(self, folder: Path, owner: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        path = folder / "history.sqlite"
+        self._changes: Changes | None = None
+        self._unremoved: list[int] = []  # files that a copy still needed when they fell unused
+        path = self._path = folder / DATABASE
         with contextlib.ExitStack() as opened:
             self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
             self._db = opened.enter_context(contextlib.closing(Database(path)))
@@ -121,7 +142,9 @@ class HistoryFile:
             self._bodies = Bodies(folder, self._db, self.state.files)
             self._bodies.remove_uncommitted()
             self._bodies.remove(self.state.unused_files)
-            self.packs = Packs(self._db, self._bodies)
+            self.packs = Packs(self._db, self._bodies, self.state.unindexed, self.state.sizes)
+            self._filter: KeyFilter | None = None
+            self._packed_keys = 0
             self.has_displaced = bool(self._lowest_displaced())
             self._opened = opened.pop_all()
 
@@ -137,9 +160,9 @@ class HistoryFile:
                 self._run(statement)
             for parent in folder.parents[:2]:
                 DiskFolder(parent).sync()
-            return State(VERSION, unwiped=False)
+            return State(VERSION, unwiped=False, sizes=Sizes(uncounted=0))
         state = verified(self._run("SELECT max(checked) FROM state")[0][0], State, None)
-        if state.version not in (1, 2, 3, VERSION):
+        if state.version not in (1, 2, 3, 4, VERSION):
             raise Invalid(f"the history has format {state.version}, and this release reads {VERSION}")
         if set(schema) != set(_SCHEMA[: _STATEMENTS[state.version]]):
             raise Damaged("the schema has changed")
@@ -154,13 +177,47 @@ class HistoryFile:
     def commit(self) -> None:
         self._bodies.sync()
         self.state.files = self._bodies.count
-        self.state.unused_files = self._bodies.take_unused()
+        self.state.unused_files = self._unremoved = self._unremoved + self._bodies.take_unused()
+        self.state.unindexed = self.packs.waiting.listed
         self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
-        self._bodies.remove(self.state.unused_files)
+        if not self.is_frozen:
+            self._bodies.remove(self._unremoved)
+            if self._changes:
+                self._changes.removed += self._unremoved
+            self._unremoved = []
         self.is_unclaimed = False
         self.has_displaced = self.has_displaced and bool(self._lowest_displaced())
+
+    def watch(self, changes: Changes | None) -> None:
+        """Meanwhile the WAL is emptied only by `give_back_space` and by a wipe."""
+        self._changes = changes
+        self._set_checkpoints()
+
+    def _set_checkpoints(self) -> None:
+        is_manual = self._changes or self.state.unwiped
+        self._run("PRAGMA wal_autocheckpoint = 0" if is_manual else f"PRAGMA {_CHECKPOINTS}")
+
+    def freeze(self) -> None:
+        """Keep the files as they are now, until the watch ends. Everything must have been committed."""
+        assert self._changes
+        if self.state.unwiped:
+            self.wipe_some()
+        else:
+            self.give_back_space()
+        self._changes.is_frozen = True
+
+    @property
+    def is_frozen(self) -> bool:
+        return bool(self._changes and self._changes.is_frozen)
+
+    @property
+    def database_bytes(self) -> int:
+        return self._path.stat().st_size
+
+    def read_database(self, offset: int, size: int) -> bytes:
+        return self._wiper.read(offset, size)
 
     def start_wipe(self) -> None:
         self.state.unwiped = True
@@ -168,20 +225,46 @@ class HistoryFile:
 
     def wipe_some(self) -> None:
         """Empty the WAL, and take the next step of the wipe. Everything must have been committed."""
+        if self.is_frozen:
+            return
         if self._run("SELECT * FROM pragma_page_size, pragma_auto_vacuum") != [(PAGE_BYTES, _FULL_VACUUM)]:
             raise Damaged("it was rebuilt with another layout of pages")  # which a wipe would misread
         suspects = self._wiper.suspects_in_wal()
         self._run("COMMIT")
         self._run("PRAGMA wal_autocheckpoint = 0")  # so that the next step sees every page written until then
-        ((is_busy, _, _),) = self._run("PRAGMA wal_checkpoint(TRUNCATE)")
-        if is_busy:
-            raise OSError("the WAL could not be emptied")
+        self._empty_wal()
         self.state.unwiped = not self._wiper.step(suspects)
         self.forget_cache()
         self._run("BEGIN")
         if not self.state.unwiped:
-            self._run(f"PRAGMA {_CHECKPOINTS}")
+            self._set_checkpoints()
             self.commit()
+
+    def give_back_space(self) -> None:
+        """The file shrinks only as the WAL is emptied into it. Everything must have been committed."""
+        if not (self.is_frozen or self.state.unwiped):  # a wipe does so itself, once it has read the WAL
+            self._run("COMMIT")
+            self._empty_wal()
+            self._run("BEGIN")
+
+    def _empty_wal(self) -> None:
+        if self._changes:
+            self._changes.pages |= self._wiper.pages_in_wal()
+        ((is_busy, _, _),) = self._run("PRAGMA wal_checkpoint(TRUNCATE)")
+        if is_busy:
+            raise OSError("the WAL could not be emptied")
+
+    def count_some(self) -> None:
+        """Add the newest of the uncounted rows to `state.sizes`."""
+        sizes, stop = self.state.sizes, self.state.sizes.uncounted
+        seqs = self.seqs_below(stop, COUNTED_ROWS)
+        start = seqs[-1] if len(seqs) == COUNTED_ROWS else 0
+        rows = self._run(_SIZES + "seq >= ? AND seq < ?", start, stop)
+        packs, sizes.uncounted = self.packs.between(start, stop), start
+        for seq, key, stored_bytes in rows:
+            sizes.add(seq, key, row_bytes(key, stored_bytes))
+        for pack in packs:
+            sizes.add(pack.first, pack.keys[0], pack.size_bytes)
 
     def forget_cache(self) -> None:
         self._run("PRAGMA shrink_memory")
@@ -216,8 +299,21 @@ class HistoryFile:
             raise Damaged("a large body is wrong or missing", seq)
         return replace(row, body=body)
 
+    def get_small(self, keys: list[bytes]) -> tuple[dict[bytes, Row], dict[bytes, int]]:
+        """The rows that are small enough to be read together, and the numbers of the rest, for `load_for`.
+
+        Keys are mostly read in the order that they were stored in. So the packs of a few give the others,
+        and there may be rows of keys that were not asked for.
+        """
+        samples = self.find_all(keys[::SAMPLE_GAP]) if len(keys) > 2 * SAMPLE_GAP else {}
+        packs = {pack.first: pack for pack in self.packs.holding_all(list(samples.values())).values()}
+        rows = {row.key: row for pack in packs.values() for row in pack.rows()}
+        found = self.find_all([key for key in keys if key not in rows])
+        small = self.load_small(list(found.values()))
+        rows |= {key: row for key, seq in found.items() if (row := small.get(seq)) and row.key == key}
+        return rows, {key: seq for key, seq in found.items() if key not in rows}
+
     def load_small(self, seqs: list[int]) -> dict[int, Row]:
-        """Those of these rows that are small enough to be read together. The rest need `load`."""
         found = self._db.run_on_rows(_SMALL, 1, [*seqs]) if len(seqs) > 1 else []
         rows = {seq: row for seq, *rest in found if (row := _row_of(seq, *rest)).body}
         packs = self.packs.holding_all([seq for seq in seqs if seq not in rows]) if len(seqs) > 1 else {}
@@ -255,14 +351,14 @@ class HistoryFile:
         rows = [_row_of(*found) for found in self._run(_SMALL_DUE, now, limit)]
         plain = [row for row in rows if row.body and row.due <= now and not row.key.startswith(DROP)]
         seqs = [row.seq for row in plain if keeping.has_expired(row, now)]
-        if seqs:
-            self._db.run_on_rows(_DELETE, 1, [*seqs])
+        self.delete_rows(seqs)
         return len(seqs)
 
     def find_all(self, keys: list[bytes]) -> dict[bytes, int]:
         """The number of each of these keys that is there."""
         found: dict[bytes, int] = {}
-        for some in batches(keys):
+        self.packs.recall_keys()
+        for some in batches(self._filter.possible(keys) if self._filter else keys):
             listed, again = zip(*self._db.run_on_rows(_FIND, 1, list(map(bytearray, some))), strict=True)
             if listed != again:
                 raise Damaged("the key indexes differ")
@@ -274,18 +370,43 @@ class HistoryFile:
         """Merge the state machine's records. Runs of like ones are packed, if they are all new."""
         packs, others = packed(records)
         packs = list(self.packs.lacking(packs, self.state.head))
-        are_new, new = self.packs.are_new(packs), []
+        are_new, new = self._are_new(packs), []
         for pack in packs:
             is_numbered = pack.first <= self.state.head and self.seqs(pack.first, pack.stop, 1)
             if are_new and not is_numbered:
                 new.append(pack)
-            elif not is_numbered and self.packs.are_new([pack]):
-                self.packs.put([pack])
+            elif not is_numbered and self._are_new([pack]):
+                self._put_packs([pack])
             else:
                 others += map(pack.row, pack.seqs)
-        self.packs.put(new)
+        if new:
+            self._put_packs(new)
+            self._tend_filter()
         others.sort(key=attrgetter("seq"))
         self.merge_all([Row(each.seq, each.key, each.body, each.expires, each.expires) for each in others])
+
+    def _are_new(self, packs: list[Pack]) -> bool:
+        """Whether their keys are all distinct, and none is in the file."""
+        keys = list(chain.from_iterable(pack.keys for pack in packs))
+        if len(set(keys)) < len(keys):
+            return False
+        return (
+            not self.find_all(keys) if self._filter and self._filter.is_whole else self.packs.are_new(packs)
+        )
+
+    def _put_packs(self, packs: list[Pack]) -> None:
+        keys = list(chain.from_iterable(pack.keys for pack in packs))
+        self._packed_keys += len(keys)
+        if self._filter:
+            self._filter.add(keys)
+        self.packs.put(packs, may_wait=self._packed_keys > BULK_KEYS)
+
+    def _tend_filter(self) -> None:
+        if self._packed_keys > BULK_KEYS:
+            self.packs.recall_keys()
+            if self._filter is None or self._filter.is_stale:
+                self._filter = KeyFilter(self._db)
+            self._filter.read_some()
 
     def merge_all(self, rows: list[Row]) -> None:
         """Merge each row. Nearly all have new keys, and those go in together."""
@@ -335,11 +456,15 @@ class HistoryFile:
             self.put(row)
 
     def put(self, *rows: Row) -> None:
+        if self._filter:
+            self._filter.add([row.key for row in rows])
         stored = [row if len(row.body) < LARGE_BYTES else self._put_apart(row) for row in rows]
         for some in batches(stored):
             fields: list[object] = []
             for row in some:
-                fields += row.seq, bytearray(row.key), row.due, checked(row)
+                fields += row.seq, bytearray(row.key), row.due, (data := checked(row))
+                apart_bytes = row.place.size if isinstance(row, _RowApart) and row.place else 0
+                self.state.sizes.add(row.seq, row.key, row_bytes(row.key, len(data) + apart_bytes))
             self._db.run_on_rows(_PUT, 4, fields)
 
     def _put_apart(self, row: Row) -> Row:
@@ -347,15 +472,27 @@ class HistoryFile:
         [place] = self._bodies.add([row])
         return _RowApart(row.seq, row.key, b"", row.expires, row.due, place)
 
-    def size_bytes(self, seq: int) -> int:
-        return int(self._run(_SIZE, seq)[0][0])
-
-    def delete(self, seq: int) -> None:
-        """The rest of its pack, if it is in one, become rows of their own."""
+    def delete(self, seq: int) -> int:
+        """Returns the bytes that it had in a row. The rest of its pack, if any, become rows of their own."""
         if pack := self.packs.holding(seq):
             self.unpack(pack, without=seq)
-        else:
-            self._delete_row(seq)
+            return 0
+        return sum(self.delete_rows([seq]))
+
+    def delete_rows(self, seqs: list[int], most_bytes: float = math.inf) -> list[int]:
+        """Of rows in no pack, the first ones, until they pass so many bytes. Returns each one's size."""
+        if not seqs:
+            return []
+        found = self._db.run_on_rows(_SIZES + "seq AND seq IN (VALUES {})", 1, [*seqs])
+        stored, sizes = {seq: (key, size) for seq, key, size in found}, []
+        for seq in seqs:
+            key, size = stored.get(seq, (DROP, 0))
+            self.state.sizes.add(seq, key, -row_bytes(key, size))
+            sizes.append(size)
+            if (most_bytes := most_bytes - size) <= 0:
+                break
+        self._remove(seqs[: len(sizes)])
+        return sizes
 
     def unpack(self, pack: Pack, without: int = 0) -> None:
         whole = self.packs.read(pack)
@@ -364,12 +501,13 @@ class HistoryFile:
 
     def discard(self, seq: int) -> tuple[int, int]:
         """Delete a row that may be damaged, or its whole pack. Returns the span of their numbers."""
-        self._delete_row(seq)
+        self._remove([seq])
+        self.state.sizes.start_again()
         return self.packs.discard(seq) or (seq, seq + 1)
 
-    def _delete_row(self, seq: int) -> None:
-        self._bodies.release([seq])
-        self._run("DELETE FROM records WHERE seq = ?", seq)
+    def _remove(self, seqs: list[int]) -> None:
+        self._bodies.release(seqs)
+        self._db.run_on_rows(_DELETE, 1, [*seqs])
 
 
 def _row_of(seq: int, key: object, due: object, stored: object) -> Row:

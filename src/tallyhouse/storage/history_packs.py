@@ -17,6 +17,8 @@ from msgspec.structs import replace
 
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
 from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
+from tallyhouse.storage.history_sizes import KEY_COPIES, PACKED_BYTES, Sizes
+from tallyhouse.storage.history_waiting import STEP_KEYS, Waiting
 from tallyhouse.wire.history import DROP, JOB_BYTES, Record, Records, Row, one_by_one
 
 LEAST_RECORDS = 4
@@ -38,6 +40,7 @@ _BELOW = "SELECT first, stop FROM packs {} WHERE first < ? ORDER BY first DESC L
 _LOAD = "SELECT first, stop, due, checked FROM packs WHERE first IN "
 _NEAREST = _LOAD + "(SELECT (SELECT max(first) FROM packs WHERE first <= column1) FROM (VALUES {}))"
 _DUE = _LOAD + "(SELECT first FROM packs INDEXED BY packs_by_due WHERE due <= ? LIMIT ?)"
+_BETWEEN = "SELECT first, stop, due, checked FROM packs WHERE first >= ? AND first < ?"
 _PUT = "INSERT OR FAIL INTO packs SELECT * FROM (VALUES {}) WHERE column1"
 # Binding a value takes longer than storing it, so many packs' keys go in one blob: see `_listed`.
 _LISTED = (
@@ -47,10 +50,13 @@ _ANY_TAKEN = f"""SELECT 1 FROM ({_LISTED})
     WHERE EXISTS (SELECT 1 FROM records INDEXED BY by_key WHERE key = k)
     OR EXISTS (SELECT 1 FROM records INDEXED BY by_key_again WHERE key = k)
     OR EXISTS (SELECT 1 FROM packed {_KEY_TREES[0]} WHERE key = k)
-    OR EXISTS (SELECT 1 FROM packed {_KEY_TREES[1]} WHERE key = k) LIMIT 1"""
-_PUT_KEYS = f"INSERT OR FAIL INTO packed {_LISTED}"
+    OR EXISTS (SELECT 1 FROM packed {_KEY_TREES[1]} WHERE key = k)
+    OR EXISTS (SELECT 1 FROM waiting WHERE key = k) LIMIT 1"""
+_PUT_KEYS = f"INSERT OR FAIL INTO {{}} {_LISTED}"
 _DELETE = "DELETE FROM packs WHERE first IN (VALUES {})"
 _DELETE_KEYS = "DELETE FROM packed WHERE key IN (VALUES {})"
+_DELETE_WAITING = "DELETE FROM waiting WHERE key IN (VALUES {})"
+_WAITING_KEYS = "SELECT key, seq FROM waiting WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
 
 
 class Pack(Struct, array_like=True):
@@ -68,12 +74,25 @@ class Pack(Struct, array_like=True):
     def seqs(self) -> range:
         return range(self.first, self.stop)
 
+    @property
+    def is_scattered(self) -> bool:
+        return self.keys != sorted(self.keys)
+
+    @property
+    def size_bytes(self) -> int:
+        keys_bytes = KEY_COPIES * sum(map(len, self.keys)) + PACKED_BYTES * len(self.keys)
+        return keys_bytes + (self.place.size if self.place else sum(map(len, self.bodies)))
+
     def is_under(self, prefix: bytes) -> bool:
         return all(key.startswith(prefix) for key in self.keys)
 
     def outline(self) -> Iterator[Record]:
         """Its records, without their bodies if those are apart."""
         return map(Record, self.seqs, self.keys, self.bodies or repeat(b""), repeat(self.expires))
+
+    def rows(self) -> Iterator[Row]:
+        """None, if its bodies are apart."""
+        return map(Row, self.seqs, self.keys, self.bodies, repeat(self.expires), repeat(self.expires))
 
     def row(self, seq: int) -> Row:
         at = seq - self.first
@@ -113,8 +132,9 @@ def _run_of(records: list[Record]) -> Records | None:
 
 
 class Packs:
-    def __init__(self, database: Database, bodies: Bodies) -> None:
-        self._db, self._bodies = database, bodies
+    def __init__(self, database: Database, bodies: Bodies, unindexed: list[int], sizes: Sizes) -> None:
+        self._db, self._bodies, self._sizes = database, bodies, sizes
+        self.waiting = Waiting(database, unindexed)
         self._cached: Pack | None = None  # the last that was read
         self._may_have_any = bool(self._spans(_FROM, 0, 1))
 
@@ -137,12 +157,25 @@ class Packs:
         return (self._cached if self._cached and seq in self._cached.seqs else self.read(pack)).row(seq)
 
     def are_new(self, packs: list[Pack]) -> bool:
-        """Whether their keys are all distinct, and none is in the file."""
-        keys = set(chain.from_iterable(pack.keys for pack in packs))
-        are_distinct = len(keys) == sum([len(pack.keys) for pack in packs])
-        return are_distinct and not any(self._db.run(_ANY_TAKEN, *listed) for listed in _listed(packs))
+        """Whether none of their keys is in the file."""
+        self.recall_keys()
+        return not any(self._db.run(_ANY_TAKEN, *listed) for listed in _listed(packs))
 
-    def put(self, packs: list[Pack]) -> None:
+    def recall_keys(self) -> None:
+        """Those that were waiting when the file was last closed. Call it before any search by key."""
+        for some in batches(sorted(self.waiting.unread)):
+            found = self.holding_all([*some])
+            if len(found) < len(some):
+                raise Damaged("a pack is missing")
+            self._put_keys("waiting", [found[first] for first in some])
+            self.waiting.unread.difference_update(some)
+
+    def index_some(self) -> None:
+        """For a file that is idle."""
+        self.recall_keys()
+        self.waiting.move(STEP_KEYS)
+
+    def put(self, packs: list[Pack], may_wait: bool) -> None:
         self._may_have_any |= bool(packs)
         large = [pack for pack in packs if sum(map(len, pack.bodies)) >= LARGE_BYTES]
         rows = [Row(each.first, each.keys[0], encode(each.bodies), 0.0, each.expires) for each in large]
@@ -151,8 +184,22 @@ class Packs:
         for some in batches(packs):
             fields = [(pack.first, pack.stop, pack.expires, checked(pack)) for pack in some]
             self._db.run_on_rows(_PUT, 4, list(chain.from_iterable(fields)))
+        for pack in packs:
+            self._sizes.add(pack.first, pack.keys[0], pack.size_bytes)
+        scattered = {pack.first: pack for pack in packs if may_wait and pack.is_scattered}
+        self._put_keys("packed", [pack for pack in packs if pack.first not in scattered])
+        if scattered:
+            self.recall_keys()
+            self._put_keys("waiting", list(scattered.values()))
+            self.waiting.note(scattered, sum([len(pack.keys) for pack in scattered.values()]))
+
+    def _put_keys(self, table: str, packs: list[Pack]) -> None:
         for listed in _listed(packs):
-            self._db.run(_PUT_KEYS, *listed)
+            self._db.run(_PUT_KEYS.format(table), *listed)
+
+    def between(self, start: int, stop: int) -> list[Pack]:
+        """Those whose first numbers are in this range."""
+        return [_verified(*row) for row in self._db.run(_BETWEEN, start, stop)]
 
     def holding(self, seq: int) -> Pack | None:
         return self._cached if self.has_cached(seq) else self.holding_all([seq]).get(seq)
@@ -179,7 +226,11 @@ class Packs:
         return pack
 
     def keys(self, start: bytes, end: bytes, limit: int) -> list[tuple[bytes, int]]:
-        return self._db.agreed(_KEYS, *_KEY_TREES, start, end, limit) if self._may_have_any else []
+        self.recall_keys()
+        found = self._db.agreed(_KEYS, *_KEY_TREES, start, end, limit) if self._may_have_any else []
+        if self.waiting:
+            return sorted({*found, *self._db.run(_WAITING_KEYS, start, end, limit)})[:limit]
+        return found
 
     def seqs(self, start: int, stop: int, limit: int) -> list[int]:
         """At least the first `limit` in this range, if there are so many."""
@@ -203,14 +254,19 @@ class Packs:
     def delete(self, packs: list[Pack]) -> None:
         for keys in batches(_keys_of(packs)):
             self._db.run_on_rows(_DELETE_KEYS, 1, [*keys])
+            if self.waiting:
+                self._db.run_on_rows(_DELETE_WAITING, 1, [*keys])
         if packs:
             self._delete_rows([pack.first for pack in packs])
+        for pack in {pack.first: pack for pack in packs}.values():
+            self._sizes.add(pack.first, pack.keys[0], -pack.size_bytes)
 
     def discard(self, seq: int) -> tuple[int, int] | None:
         """Delete this number's pack without reading it, which takes a search of the whole index."""
         for first, stop in self._spans(_BELOW, seq + 1, 1):
             if seq < stop:
-                self._db.run("DELETE FROM packed WHERE seq >= ? AND seq < ?", first, stop)
+                for table in "packed", "waiting":
+                    self._db.run(f"DELETE FROM {table} WHERE seq >= ? AND seq < ?", first, stop)
                 self._delete_rows([first])
                 return first, stop
         return None
@@ -218,6 +274,7 @@ class Packs:
     def _delete_rows(self, firsts: list[int]) -> None:
         self._cached = None
         self._bodies.release(firsts)
+        self.waiting.forget(firsts)
         self._db.run_on_rows(_DELETE, 1, [*firsts])
 
     def _spans(self, query: str, seq: int, limit: int) -> list[tuple[int, int]]:

@@ -42,6 +42,16 @@ class Wiper:
         laps, pages = self._next
         self._end = laps + 1, pages
 
+    def read(self, offset: int, size: int) -> bytes:
+        return os.pread(self._descriptor, size, offset)
+
+    def pages_in_wal(self) -> set[int]:
+        """Their places in the file, from 0."""
+        data, frame_bytes = self._wal.read_bytes(), _FRAME_HEADER_BYTES + PAGE_BYTES
+        return {
+            int.from_bytes(data[at : at + 4]) - 1 for at in range(_WAL_HEADER_BYTES, len(data), frame_bytes)
+        }
+
     def suspects_in_wal(self) -> set[int]:
         """The numbers of the pages there that may need wiping."""
         data, frame_bytes = self._wal.read_bytes(), _FRAME_HEADER_BYTES + PAGE_BYTES

@@ -12,7 +12,6 @@ from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, Hi
 from tallyhouse.wire.history import (
     DROP,
     Copy,
-    HistoryCall,
     HistoryReply,
     Keeping,
     ListKeys,
@@ -46,13 +45,16 @@ class Step:
     def is_full(self) -> bool:
         return self.rows >= STEP_ROWS or self._bytes >= STEP_BYTES
 
+    def count(self, rows: int, size_bytes: int) -> None:
+        self.rows, self._bytes = self.rows + rows, self._bytes + size_bytes
+
     def delete(self, seq: int) -> None:
-        self.rows += 1
-        self._bytes += self.file.size_bytes(seq)
-        self.file.delete(seq)
+        self.count(1, self.file.delete(seq))
 
 
-def answer(file: HistoryFile, call: HistoryCall, blank: HistoryReply, beyond_help: Spans) -> HistoryReply:
+def answer(
+    file: HistoryFile, call: Lookup | ListKeys | Copy, blank: HistoryReply, beyond_help: Spans
+) -> HistoryReply:
     """`blank` has the replica's head and cuts."""
     held, doubted = file.state.held, file.state.doubted
     match call:
@@ -97,14 +99,12 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
     """Rows for as many of the first keys as fit in a reply, with their drop orders, and those keys."""
     rows, keys = [], []
     room_bytes = min(call.max_bytes, MAX_REPLY_BYTES)
-    found = file.find_all(call.keys[:LOOKUP_KEYS])
-    small = file.load_small(list(found.values()))
-    for key in call.keys[:LOOKUP_KEYS]:
+    small, large = file.get_small(wanted := call.keys[:LOOKUP_KEYS])
+    for key in wanted:
         keys.append(key)
-        if key in found:
-            row = small.get(found[key])
-            rows.append(row if row and row.key == key else file.load_for(key, found[key]))
-            room_bytes -= len(rows[-1].body)
+        if row := file.load_for(key, large[key]) if key in large else small.get(key):
+            rows.append(row)
+            room_bytes -= len(row.body)
             if room_bytes < 0:
                 break
     return rows + orders(file, keys), keys
@@ -112,7 +112,7 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
 
 def orders(file: HistoryFile, keys: list[bytes]) -> list[Row]:
     """The drop orders that bear on these keys."""
-    wanted = {DROP + key[:length] for key in keys for length in file.state.order_lengths}
+    wanted = {DROP + key[:length] for length in file.state.order_lengths for key in keys}
     return [file.load_for(key, seq) for key, seq in sorted(file.find_all(list(wanted)).items())]
 
 

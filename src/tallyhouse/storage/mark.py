@@ -1,5 +1,6 @@
 """The stamp of the last synced write, in shared memory: it outlives a process but is in no disk image."""
 
+import os
 import struct
 
 from tallyhouse.storage.folder import Folder
@@ -22,7 +23,12 @@ class Mark:
         return Stamp(record.stamp.number, *_BODY.unpack(record.body)) if record else None
 
     def set(self, stamp: Stamp) -> None:
-        self._folder.write(self._name, 0, [self.file_for(stamp)[1]])
+        path, contents = self.file_for(stamp)
+        try:
+            self._folder.write(self._name, 0, [contents])
+        except OSError as error:
+            cure = f"check {os.path.dirname(path)}, or set `marks` in node.toml"
+            raise OSError(error.errno, f"{error.strerror} for its mark; {cure}") from None
 
     def file_for(self, stamp: Stamp) -> tuple[str, bytes]:
         """Its path and contents."""

@@ -21,5 +21,5 @@ class Batch(Struct):
     rounds: list[int | Problem]
     sealed: Annotated[int, Meta(description="The job's latest sealed round.")]
     version: Annotated[
-        str | None, Meta(description="That of the rounds that named none, as a request names it.")
+        str | None, Meta(description="That of the rounds that named none. Null while none is served.")
     ]

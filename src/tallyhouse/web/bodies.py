@@ -5,6 +5,7 @@ thread, so on a large body a thread would not spare the loop.
 """
 
 import contextlib
+import fcntl
 import pickle
 import signal
 import subprocess
@@ -59,10 +60,7 @@ class Parser:
         self._child: subprocess.Popen[bytes] | None = None
 
     def parse(self, data: bytearray, shape: type) -> Any:
-        command = sys.executable, "-P", "-m", __name__
-        child = self._child = self._child or subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
+        child = self._child = self._child or _start()
         assert child.stdin and child.stdout
         try:
             pickle.dump((data, shape), child.stdin, pickle.HIGHEST_PROTOCOL)
@@ -80,6 +78,16 @@ class Parser:
         if child:
             with contextlib.suppress(BrokenPipeError), child:
                 child.kill()
+
+
+def _start() -> "subprocess.Popen[bytes]":
+    """With pipes of the usual size, the two processes would wake each other 30 times for a megabyte."""
+    command = sys.executable, "-P", "-m", __name__
+    child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    for pipe in filter(None, (child.stdin, child.stdout)):
+        with contextlib.suppress(PermissionError):  # its user has all the pipe memory that is allowed
+            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, limits.MIB)
+    return child
 
 
 def _serve() -> None:

@@ -2,29 +2,37 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterable
-from time import monotonic, time
+import time
+from collections.abc import AsyncIterator, Callable
+from functools import partial
 from typing import Any, TypeVar
 
 from aiohttp import web
 from msgspec import Raw
+from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.client.connection import Deadline
+from tallyhouse.client.stowing import Stower, most_bytes, needs_store
 from tallyhouse.config.tokens import Token
-from tallyhouse.errors import Invalid, TallyhouseError, Unauthorized, Unavailable
+from tallyhouse.errors import Invalid, Stale, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import Viewer, listed_name
-from tallyhouse.web import large
+from tallyhouse.transfers.blobs import Blobs
+from tallyhouse.transfers.store import Nodes, Store
+from tallyhouse.web import large, tags
 from tallyhouse.web.connection import BAD_HTTP
 from tallyhouse.web.replies import EVENTS, HEADERS, Refused
 from tallyhouse.web.site import Site
-from tallyhouse.wire.api import ApiCall, Forward, Forwarded, ReadAudit
+from tallyhouse.wire.api import ApiCall, Forward, Forwarded
 from tallyhouse.wire.caller import Ask, Caller
-from tallyhouse.wire.calls import FindUse, FindVersions, ReadSeals, Submit, SubmitMany
+from tallyhouse.wire.calls import ChangeJob, DescribeJob, Submit, SubmitMany
+from tallyhouse.wire.objects import Access
 from tallyhouse.wire.transport.link import decoder
 
 BODY_BYTES = 6 * limits.MIB  # room for the largest input as a JSON array of floats
 BODY_S = 10.0
+STORE_S = 3.0  # for which a store that fails is tried again
 ANSWER_S = limits.WAIT_S + 10.0
 RENDER_S = 900.0  # for a large seal to have its turn and be rendered
 KEEP_ALIVE_S = 10.0
@@ -35,29 +43,22 @@ CHUNK_BYTES = 64 << 10
 T = TypeVar("T")
 
 _STUCK = "the answer took too long"
-_MIGHT_UNDO = "so it might undo a later one; send it again if you still want it"
-_OVERTAKEN = f"the job was used while this request was held up on its way, {_MIGHT_UNDO}"
-
-
-def _only_adds(call: Forwarded) -> bool:
-    submits = call.submits if isinstance(call, SubmitMany) else [call]
-    return all(isinstance(each, Submit) and not each.replace for each in submits)
 
 
 class Exchange:
     claims = Token("", "", "no token")  # until its token has passed
     path: Any  # these three are instances of the classes that the route names
     query: Any
-    body: Any
+    body: Any = None
+    match: tags.Match = None  # its If-Match
 
-    def __init__(self, site: Site, request: web.BaseRequest, arrival: float) -> None:
-        self.site, self.request, self._arrival = site, request, arrival
+    def __init__(self, site: Site, request: web.BaseRequest) -> None:
+        self.site, self.request = site, request
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         self.token = token.strip() if scheme.lower() == "bearer" else ""
         self.response = web.StreamResponse(headers=HEADERS)
         self.between_writes = True  # no write was left half done
         self.is_stream = False
-        self.held_since: float | None = None  # when it began, if it paused on its way
         self._held_bytes = 0
         self._large: large.Rendered | None = None  # what `large.MARK` stands for in the next write
         self._large_cleanup = contextlib.AsyncExitStack()
@@ -97,26 +98,6 @@ class Exchange:
         self.site.load.resize(self.claims, self._held_bytes, 0)
         self._held_bytes = 0
 
-    async def check_held(self, job: JobInfo, ways: list[str] | None, keys: Iterable[str | None] = ()) -> None:
-        """A request that paused on its way must not undo what was done meanwhile: see FindUse."""
-        if self.held_since is not None:
-            seconds, named = monotonic() - self.held_since, list(filter(None, keys))
-            call = FindUse(job=job.id, seconds=seconds, keys=named, ways=ways)
-            if decoder(bool).decode(await self.ask(Forward(shard=job.shard, call=call))):
-                raise Unavailable(_OVERTAKEN)
-
-    async def check_held_create(self) -> None:
-        """Only the audit log knows of a job that has come and gone, and it goes by wall clocks."""
-        if self.held_since is not None:
-            events = await self.ask(ReadAudit(job=self.path.job, limit=1))
-            if any(time() - event.time < monotonic() - self.held_since for event in events):
-                raise Unavailable(_OVERTAKEN)
-
-    def check_prompt(self) -> None:
-        """Before each step that could undo a later request."""
-        if self.site.stalls.has_held_up(self._arrival):
-            raise Unavailable(f"this node stood still while the request waited, {_MIGHT_UNDO}")
-
     async def ask(self, call: ApiCall) -> Any:
         return await self.site.front.answer(self.token, call)
 
@@ -124,22 +105,60 @@ class Exchange:
         """Each token has its own, since a Caller merges calls, and one call has one author."""
         return self.site.caller(job.id, self.token)
 
+    def blobs_of(self, job: JobInfo) -> Blobs:
+        """By way of this node's own process for the store, and with the request's token."""
+        config, view = self.site.front.config, self.site.front.mesh.view
+        address = config.address_of(config.name, view)
+        nodes = Nodes(config.cluster, self.token, config.client_tls(), lambda: [address])
+        store = Store(nodes, Access(shard=job.shard, job=job.id), STORE_S)
+        return Blobs(store, job.id, threads=self.site.load.transferring)
+
     def shard_of(self, job: JobInfo) -> Ask:
-        """For the job's Caller. A request whose connection closes is cancelled, and so is not made afresh.
+        """For the job's Caller. A submit carries the request's tag, and the Caller cannot then renew it."""
 
-        The shard itself refuses a late submit, if the count that it carries is older than its request.
-        But a key's first input leaves no stamp, so a `replace` could undo that.
-        """
-        caller = self.caller(job)
+        async def forward(call: Forwarded, reply: Any) -> Any:
+            most = most_bytes(job.spec.fanout)
+            if isinstance(call, Submit | SubmitMany) and needs_store(call, most):
+                deadline = Deadline(STORE_S, "the store did not answer", time.monotonic)
+                async with self.site.load.transfers.take(self.viewer):
+                    return await Stower(self.blobs_of(job)).submit(
+                        call, most, partial(send, reply=reply), deadline
+                    )
+            if isinstance(call, ChangeJob) and call.input and len(call.input) > most:
+                async with self.site.load.transfers.take(self.viewer):
+                    call = replace(call, input=await Stower(self.blobs_of(job)).standing(call.input, most))
+            return await send(call, reply)
 
-        async def ask(call: Forwarded, reply: Any) -> Any:
-            is_guarded = _only_adds(call) and caller.seen_at < self._arrival
-            if not is_guarded and not isinstance(call, FindVersions | ReadSeals):
-                self.check_prompt()
+        async def send(call: Forwarded, reply: Any) -> Any:
             answer = await self.ask(Forward(shard=job.shard, call=call))
             return decoder(reply).decode(answer) if isinstance(answer, Raw) else answer
 
+        async def ask(call: Forwarded, reply: Any) -> Any:
+            if not isinstance(call, Submit | SubmitMany):
+                return await forward(call, reply)
+            if any(each.replace for each in (call.submits if isinstance(call, SubmitMany) else [call])):
+                tags.require(self.match)
+            if not isinstance(tag := self.match, tags.Tag):
+                return await forward(call, reply)
+            try:
+                if isinstance(call, Submit):
+                    return await forward(tag.date(call), reply)
+                dated = replace(call, submits=list(map(tag.date, call.submits)))
+                return tags.without_stale(await forward(dated, reply))
+            except Stale:
+                raise tags.stale() from None
+
         return ask
+
+    def tagged(self, job: JobInfo) -> JobInfo:
+        self.response.headers["ETag"] = tags.of(job)
+        return job
+
+    async def tag_anew(self, job: JobInfo) -> None:
+        """For a submit that named a state. It has been taken, so nothing may fail it now."""
+        if self.match is not None:
+            with contextlib.suppress(TallyhouseError):
+                self.tagged(await self.shard_of(job)(DescribeJob(job=job.id), JobInfo))
 
     async def convert(self, size: int, work: Callable[[], T]) -> T:
         self.hold(size)
@@ -166,22 +185,26 @@ class Exchange:
 
     async def read(self, shape: type) -> None:
         """Take the body as that shape, with its `input` encoded."""
-        limits.check_size("the body", self.request.content_length or 0, BODY_BYTES)
+        data = await self.read_bytes(BODY_BYTES, BODY_S)
+        self.body = await self.site.load.parse(self.viewer, self.job_name, data, shape)
+
+    async def read_bytes(self, most_bytes: int, most_s: float) -> bytearray:
+        limits.check_size("the body", self.request.content_length or 0, most_bytes)
         if self.request.headers.get("Content-Encoding", "identity") != "identity":
             raise Invalid("send the body uncompressed")
-        self.allow(BODY_S, Refused(Invalid(f"the body did not arrive within {BODY_S:g} s"), 408))
+        self.allow(most_s, Refused(Invalid(f"the body did not arrive within {most_s:g} s"), 408))
         if self.request.headers.get("Expect", "").lower() == "100-continue" and self.request.transport:
             self.request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         data = bytearray()
         try:
             async for chunk in self.request.content.iter_any():
-                limits.check_size("the body so far", len(data) + len(chunk), BODY_BYTES)
+                limits.check_size("the body so far", len(data) + len(chunk), most_bytes)
                 self.hold(len(chunk))
                 data += chunk
         except BAD_HTTP:
             raise Invalid("the body's chunks are malformed") from None
         self.allow(ANSWER_S, Unavailable(_STUCK))
-        self.body = await self.site.load.parse(self.viewer, self.job_name, data, shape)
+        return data
 
     async def reply(self, body: bytes, media: str) -> None:
         self.hold(len(body))

@@ -2,11 +2,13 @@
 
 from typing import Annotated, Any
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
+from msgspec.structs import replace
 
 from tallyhouse.errors import Unavailable
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.shapes import Name, Strict, Tags
+from tallyhouse.wire import api
 from tallyhouse.wire.api import AUDIT_EVENTS, AuditLimit, CountLive, ReadAudit, ReadCapacity, Status
 from tallyhouse.wire.disks import UNWRITABLE
 
@@ -19,6 +21,25 @@ class CapacityQuery(Strict):
 class AuditQuery(Strict):
     job: Annotated[str, Meta(min_length=1)] | None = None  # with its team, it may be longer than a name
     limit: AuditLimit = AUDIT_EVENTS
+
+
+class Settings(Strict):
+    """In seconds and bytes. Null turns one off, and what is left out stays as it is."""
+
+    replace_after: api.ReplaceAfter = UNSET
+    team_max_bytes: api.TeamMaxBytes = UNSET
+
+
+async def set_cluster(x: Exchange) -> Settings:
+    """Change the cluster's settings. The reply has them all."""
+    change = api.SetCluster(replace_after=x.body.replace_after, team_max_bytes=x.body.team_max_bytes)
+    view = replace(await api.change_view(lambda call, _: x.ask(call), change), **change.settings)
+    return Settings(view.replace_after, view.team_max_bytes)
+
+
+async def get_disk_usage(x: Exchange) -> Any:
+    """History's bytes by job and team, its growth, and the days until a disk is full."""
+    return await x.ask(api.ReadDiskUsage())
 
 
 async def get_audit(x: Exchange) -> Any:

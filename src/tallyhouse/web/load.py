@@ -21,6 +21,7 @@ THREADS = 4  # of each of those kinds. One job uses one at a time, as bytes say 
 THREAD_BODY_BYTES = 32 << 10  # a larger body is left to another process
 DETAILS = 2  # contributor lists that a team reads at once; their size is not known until they are here
 LARGE_SEALS = 2  # being rendered or sent to a team at once, each by a process of its own
+TRANSFERS = 8  # to or from the store, for a team at once
 
 T = TypeVar("T")
 
@@ -28,6 +29,7 @@ T = TypeVar("T")
 class Load:
     def __init__(self) -> None:
         self.details, self.large_seals = Places(DETAILS), Places(LARGE_SEALS)
+        self.transfers, self.transferring = Places(TRANSFERS), ThreadPoolExecutor(2 * TRANSFERS)
         self._held, self._parsing = Holdings(), Places(1)
         self._usual, self._large = ThreadPoolExecutor(THREADS), ThreadPoolExecutor(THREADS)
         self._turns = weakref.WeakValueDictionary[tuple[str, bool], asyncio.Lock]()  # by job and kind

@@ -1,27 +1,47 @@
-"""Prometheus metrics. Jobs, workers and zones add no series, and a status lists only so many pools."""
+"""Prometheus metrics. Workers and zones add no series, and only so many jobs and pools are listed."""
 
+import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Iterator
 
 import psutil
 from prometheus_client import generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
 from tallyhouse.config.certs import expiries
+from tallyhouse.histograms import STEPS, Durations
+from tallyhouse.model.job import JobInfo
+from tallyhouse.model.teams import Viewer, name_for, sees_job
 from tallyhouse.model.view import CATALOG
+from tallyhouse.web import job_metrics
 from tallyhouse.web.exchange import Exchange
 from tallyhouse.web.health import unready
 from tallyhouse.web.load import LARGE_BYTES
+from tallyhouse.web.site import Site
 from tallyhouse.wire.api import Status
+from tallyhouse.wire.calls import ReplicaStatus
 
 MEDIA = "text/plain; version=0.0.4; charset=utf-8"
 GATEWAY_EVENTS = "joined", "reconnected", "moved", "drained", "lost", "rejected", "tasks"
+LISTING_S = 1.0  # after which a scrape goes without its jobs, since a shard may have no leader
+
+# The buckets that each histogram shows: see histograms.py.
+BOUNDS = {
+    "answer_seconds": range(-8 * STEPS, 10 * STEPS + 1, STEPS // 4),
+    "lateness_seconds": range(-8 * STEPS, 6 * STEPS + 1, STEPS // 2),
+    "commit_seconds": range(-12 * STEPS, 3 * STEPS + 1, STEPS // 2),
+    "sync_seconds": range(-12 * STEPS, 3 * STEPS + 1, STEPS // 2),
+}
 
 # A name that ends in _total is a counter.
 HELP = {
     "ready": "1 if /readyz passes.",
     "node_state": "1 for the state in which this node sees each node.",
+    "node_release": "1 for the release of each node that this one hears of.",
+    "format_in_force": "The number of the format that the shards, or the catalog, write.",
     "group_has_leader": "1 if this node reaches a leader of the group. Group 0 is the catalog.",
+    "store_alarm": "1 if this node cannot reach the store for large values.",
     "live_known": "1 if this node knows the live count.",
     "live_workers": "Live workers in the cluster.",
     "live_age_seconds": "Age of the live count.",
@@ -35,6 +55,7 @@ HELP = {
     "pool_slots": "Their slots.",
     "pool_free_slots": "Those that could take a task now.",
     "pool_waiting_seats": "Seats with no worker yet, of jobs that need the handler and tags.",
+    "pool_wanted_slots": "Its busy slots and waiting seats together, for an autoscaler.",
     "pool_longest_wait_seconds": "How long the oldest of those seats has waited.",
     "node_workers": "Live workers connected to this node.",
     "gateway_events": "Sum over the cluster's running gateways. It falls when one stops.",
@@ -50,9 +71,14 @@ HELP = {
     "shard_overloaded": "1 while the shard skips starts or holds inputs back because of that lag.",
     "shard_slowed_jobs": "Jobs that have slowed down because their tasks ask to retry or fail.",
     "disk_free_bytes": "Free space under the replica's history.",
+    "full_teams": "Teams that have filled their shares of the disks, and can open no round.",
     "seals_total": "Rounds that this replica sealed as leader.",
     "overdue_seals_total": "Those sealed more than a second past their deadline.",
     "seal_seconds_total": "Sum of their times from start to seal.",
+    "answer_seconds": "Their times from start to seal.",
+    "lateness_seconds": "How long after its deadline each sealed, or 0.",
+    "commit_seconds": "Times from this leader's proposing an entry to its applying it.",
+    "sync_seconds": "Times to write and sync this replica's log.",
     "results_total": "Contributions in those seals.",
     "skipped_starts_total": "Starts that were missed before those rounds.",
     "elections_won_total": "Times that this replica became its shard's leader.",
@@ -65,27 +91,41 @@ HELP = {
     "process_open_files": "Its open descriptors.",
     "process_max_files": "The most that it may have.",
     "process_start_time_seconds": "The Unix time at which it started.",
+    **job_metrics.HELP,
 }
 
 
 class Samples:
     def __init__(self) -> None:
         self._families: dict[str, CounterMetricFamily | GaugeMetricFamily] = {}
+        self._histograms = {
+            name: HistogramMetricFamily(f"tallyhouse_{name}", HELP[name], labels=["group"]) for name in BOUNDS
+        }
 
-    def add(self, name: str, value: float, **labels: object) -> None:
+    def add(self, name: str, value: float, /, **labels: object) -> None:
         if name not in self._families:
             kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
             self._families[name] = kind(f"tallyhouse_{name}", HELP[name], labels=list(labels))
         self._families[name].add_metric([str(label) for label in labels.values()], value)
 
+    def add_histogram(self, name: str, group: int, parts: list[Durations]) -> None:
+        counts = sum((Counter(part.buckets) for part in parts), Counter[int]())
+        buckets: list[tuple[str, float]] = [
+            (f"{2 ** (bound / STEPS):.6g}", sum(count for at, count in counts.items() if at <= bound))
+            for bound in BOUNDS[name]
+        ]
+        total_s = sum(part.total_s for part in parts)
+        self._histograms[name].add_metric([str(group)], [*buckets, ("+Inf", counts.total())], total_s)
+
     def collect(self) -> Iterator[Metric]:
-        return iter(self._families.values())
+        yield from self._families.values()
+        yield from self._histograms.values()
 
 
 async def get_metrics(x: Exchange) -> bytes:
     """This node's metrics, in Prometheus's text format."""
     site, samples = x.site, Samples()
-    status = await site.status(x.viewer).get()
+    status, jobs = await asyncio.gather(site.status(x.viewer).get(), _list_jobs(site))
     _add_cluster(samples, status)
     _add_pools(samples, status)
     _add_replicas(samples, status)
@@ -103,9 +143,18 @@ async def get_metrics(x: Exchange) -> bytes:
 
     def render() -> bytes:
         _add_processes(samples)
+        _add_histograms(samples, status)
+        if jobs is not None:
+            _add_jobs(samples, jobs, x.viewer)
         return generate_latest(samples)
 
     return await site.load.convert("", LARGE_BYTES, render)
+
+
+async def _list_jobs(site: Site) -> list[JobInfo] | None:
+    with contextlib.suppress(TimeoutError):
+        return await asyncio.wait_for(site.listing.get(), LISTING_S)
+    return None
 
 
 def _add_cluster(samples: Samples, status: Status) -> None:
@@ -114,8 +163,15 @@ def _add_cluster(samples: Samples, status: Status) -> None:
     for node in status.nodes:
         for state in "serving", "recovering", "unreachable":
             samples.add("node_state", node.state == state, node=node.name, state=state)
+        if node.release:
+            samples.add("node_release", 1, node=node.name, release=node.release.name)
+    for kind, number in ("shard", status.formats.shard), ("catalog", status.formats.catalog):
+        if number:
+            samples.add("format_in_force", number, kind=kind)
     for group, leader in enumerate(status.leaders):
         samples.add("group_has_leader", leader is not None, group=group)
+    samples.add("full_teams", len(status.full_teams))
+    samples.add("store_alarm", bool(status.store_alarm))
     samples.add("live_known", live.count is not None)
     if live.count is not None:
         samples.add("live_workers", live.count)
@@ -145,10 +201,17 @@ def _add_pools(samples: Samples, status: Status) -> None:
         ):
             if value is not None:
                 samples.add(name, value, handler=pool.handler, tags=tags)
+        if pool.slots is not None and pool.free is not None and pool.waiting is not None:
+            wanted = pool.slots - pool.free + pool.waiting
+            samples.add("pool_wanted_slots", wanted, handler=pool.handler, tags=tags)
+
+
+def _own_replicas(status: Status) -> list[ReplicaStatus]:
+    return [each for node in status.nodes if node.name == status.node for each in node.replicas]
 
 
 def _add_replicas(samples: Samples, status: Status) -> None:
-    for replica in (each for node in status.nodes if node.name == status.node for each in node.replicas):
+    for replica in _own_replicas(status):
         group, member, counted = replica.group, replica.member, replica.counters
         samples.add("replica_leader", member.role == "leader", group=group)
         samples.add("replica_voting", member.voting, group=group)
@@ -169,6 +232,27 @@ def _add_replicas(samples: Samples, status: Status) -> None:
             samples.add("results_total", counted.get(f"results_{kind}", 0), group=group, kind=kind)
         for name in "overdue_seals", "seal_seconds", "skipped_starts", "elections_won":
             samples.add(f"{name}_total", counted.get(name, 0), group=group)
+
+
+def _add_histograms(samples: Samples, status: Status) -> None:
+    for replica in _own_replicas(status):
+        if replica.syncs:
+            samples.add_histogram("sync_seconds", replica.group, [replica.syncs])
+        if replica.commits:
+            teams = replica.seals.values()
+            answers = [Durations(team.seconds, team.counters["seal_seconds"]) for team in teams]
+            samples.add_histogram("answer_seconds", replica.group, answers)
+            samples.add_histogram("lateness_seconds", replica.group, [team.lateness for team in teams])
+            samples.add_histogram("commit_seconds", replica.group, [replica.commits])
+
+
+def _add_jobs(samples: Samples, jobs: list[JobInfo], viewer: Viewer) -> None:
+    seen = [job for job in jobs if job.state != "closed" and sees_job(viewer, job.spec.team)]
+    listed = job_metrics.worst(seen)
+    samples.add("unlisted_jobs", len(seen) - len(listed))
+    for job in listed:
+        for metric, value, labels in job_metrics.figures(job):
+            samples.add(metric, value, name=name_for(viewer, job.spec.team, job.name), **labels)
 
 
 def _add_processes(samples: Samples) -> None:

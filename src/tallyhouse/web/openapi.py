@@ -5,7 +5,8 @@ from typing import Any
 
 import msgspec
 
-from tallyhouse.web.replies import EVENTS, JSON
+from tallyhouse.model.job import JobInfo
+from tallyhouse.web.replies import BINARY, EVENTS, JSON
 from tallyhouse.web.routes import API, Route
 from tallyhouse.web.shapes import Problem
 
@@ -17,11 +18,23 @@ _REFUSALS = {
     408: "The body came too slowly.",
     409: "The request disagrees with what is there, or the job is closed.",
     410: "The round or its contributors are past the job's retention.",
+    412: "The job has changed since the ETag in If-Match was given. Nothing was changed.",
     413: "The request or its reply is over a limit.",
+    428: "The request could undo a later one, so it needs If-Match.",
     429: "New work was refused for lack of capacity or disk. Nothing was changed.",
+    500: "A stored object is missing or damaged.",
     503: "This node cannot answer now. Try again, on another node if there is one.",
 }
 _RESUME = {"name": "Last-Event-ID", "in": "header", "required": False, "schema": {"type": "string"}}
+_MATCH = {
+    "name": "If-Match",
+    "in": "header",
+    "description": "The job's ETag, or `*` if any state will do. A submit needs it only with `replace`.",
+    "schema": {"type": "string"},
+}
+_TAG = {
+    "ETag": {"description": "For If-Match. A submit gives it if it had one.", "schema": {"type": "string"}}
+}
 
 Schemas = dict[Any, dict[str, Any]]
 
@@ -54,16 +67,22 @@ def _operation(route: Route, schemas: Schemas) -> dict[str, Any]:
         for where, kind in (("path", route.path_shape), ("query", route.query))
         for name, schema in schemas[kind]["properties"].items()
     ]
+    if route.role == "submitter":
+        parameters.append(_MATCH | {"required": route.reply is JobInfo and route.method != "PUT"})
+    done = {"description": "Done.", "content": content(route.reply, route.media)}
+    has_tag = route.role == "submitter" or route.reply is JobInfo
     operation: dict[str, Any] = {
         "operationId": route.operation.__name__,
         "description": inspect.getdoc(route.operation),
         "security": [{"token": [route.role]}] if route.role else [],
         "parameters": [*parameters, _RESUME] if route.media == EVENTS else parameters,
-        "responses": {"200": {"description": "Done.", "content": content(route.reply, route.media)}}
-        | refusals,
+        "responses": {"200": done | ({"headers": _TAG} if has_tag else {})} | refusals,
     }
     if route.body:
-        operation["requestBody"] = {"required": True, "content": content(route.body)}
+        operation["requestBody"] = {
+            "required": True,
+            "content": {BINARY: {}} if route.body is bytes else content(route.body),
+        }
     return operation
 
 
@@ -72,4 +91,6 @@ def _statuses(route: Route) -> list[int]:
     statuses += [401, 403] if route.role else []
     statuses += [404, 409, 410, 413] if "{job}" in route.path else []
     statuses += [408, 429] if route.body else []
+    statuses += [412, 428] if route.role == "submitter" else []
+    statuses += [500] if "{blob}" in route.path else []
     return sorted(statuses)

@@ -8,6 +8,7 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.web.shapes import Problem
 
 JSON = "application/json"
+BINARY = "application/octet-stream"
 EVENTS = "text/event-stream"
 MESSAGE_CHARS = 1000  # an error may quote what it refused
 

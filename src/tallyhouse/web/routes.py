@@ -8,15 +8,17 @@ import msgspec
 
 from tallyhouse.errors import Invalid, NotFound
 from tallyhouse.model.audit import AuditEvent
+from tallyhouse.model.disk_usage import DiskUsage
 from tallyhouse.model.explaining.explain import Explanation
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.explaining.seats import Seat
+from tallyhouse.model.explaining.timeline import Timeline
 from tallyhouse.model.export import Contribution
 from tallyhouse.model.job import JobInfo
-from tallyhouse.web import batches, health, jobs, metrics, seals
+from tallyhouse.web import batches, blobs, health, jobs, metrics, seals, tables
 from tallyhouse.web import shapes as s
 from tallyhouse.web.batch_shapes import Batch, NewBatch
-from tallyhouse.web.replies import EVENTS, JSON, Refused
+from tallyhouse.web.replies import BINARY, EVENTS, JSON, Refused
 from tallyhouse.wire.api import Capacity, Live, Status
 
 TEXT = "text/plain; charset=utf-8"
@@ -31,12 +33,12 @@ class Route(NamedTuple):
     operation: jobs.Operation  # returns bytes, something to encode as JSON, or None once it has replied
     reply: Any = str
     query: type = s.Strict
-    body: type | None = None
+    body: type | None = None  # an operation reads `bytes` for itself
     media: str = JSON
 
     @property
     def path_shape(self) -> type:
-        shapes = {"{round}": s.RoundPath, "{key}": s.KeyPath, "{job}": s.JobPath}
+        shapes = {"{blob}": s.BlobPath, "{round}": s.RoundPath, "{key}": s.KeyPath, "{job}": s.JobPath}
         return next((shape for part, shape in shapes.items() if part in self.path), s.Strict)
 
     def arguments(self, raw_path: str, raw_query: str) -> tuple[Any, Any]:
@@ -63,11 +65,20 @@ API = (
     Route("PATCH", JOB, "submitter", jobs.change_job, JobInfo, s.JobQuery, s.JobChange),
     Route("DELETE", JOB, "submitter", jobs.delete_job, JobInfo, s.JobQuery),
     Route("POST", JOB + "/cancel", "submitter", jobs.cancel_inputs, JobInfo, s.JobQuery, s.Cancel),
+    Route("POST", JOB + "/trim", "submitter", jobs.trim_job, JobInfo, s.JobQuery, s.Trim),
     Route("POST", JOB + "/rounds", "submitter", seals.submit, s.Submitted, s.WaitQuery, s.NewRound),
     Route("POST", JOB + "/batch", "submitter", batches.submit_batch, Batch, s.JobQuery, NewBatch),
-    Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.PageQuery),
+    Route("GET", JOB + "/rounds", "reader", seals.list_seals, s.Page, s.SealsQuery),
     Route("POST", JOB + "/answers", "reader", seals.list_answers, s.Answers, s.PageQuery, s.Place),
     Route("GET", JOB + "/events", "reader", seals.stream_seals, str, s.StreamQuery, media=EVENTS),
+    Route(
+        "GET",
+        JOB + "/table",
+        "reader",
+        tables.get_table,
+        tables.RoundRows | tables.SeatRows,
+        tables.TableQuery,
+    ),
     Route("GET", JOB + "/keys/{key}", "reader", seals.get_seal_of_key, s.Seal, s.KeyQuery),
     Route("GET", JOB + "/latest-short", "reader", seals.explain_latest_short, Explanation, s.JobQuery),
     Route("GET", ROUND + "/progress", "reader", seals.get_progress, Progress, s.JobQuery),
@@ -81,12 +92,18 @@ API = (
         list[Contribution],
         s.ContributorsQuery,
     ),
+    Route("GET", ROUND + "/timeline", "reader", seals.get_timeline, Timeline, s.JobQuery),
     Route("GET", ROUND + "/seats", "reader", seals.list_seats, list[Seat], s.JobQuery),
     Route("GET", ROUND + "/input", "reader", seals.get_input, s.Input, s.JobQuery),
     Route("GET", ROUND + "/export", "reader", seals.export_seal, s.Export, s.ExportQuery),
+    Route("POST", JOB + "/blobs", "submitter", blobs.put_blob, dict[str, Any], s.JobQuery, bytes),
+    Route("GET", JOB + "/blobs/{blob}", "reader", blobs.get_blob, str, s.JobQuery, media=BINARY),
+    Route("GET", JOB + "/blobs/{blob}/value", "reader", blobs.get_blob_value, s.Loaded, s.JobQuery),
     Route("GET", "/v1/live", "reader", health.count_live, Live, s.LiveQuery),
     Route("GET", "/v1/capacity", "reader", health.get_capacity, Capacity, health.CapacityQuery),
     Route("GET", "/v1/audit", "reader", health.get_audit, list[AuditEvent], health.AuditQuery),
+    Route("GET", "/v1/du", "reader", health.get_disk_usage, DiskUsage),
+    Route("PATCH", "/v1/cluster", "admin", health.set_cluster, health.Settings, body=health.Settings),
     Route("GET", "/v1/status", "reader", health.get_status, Status),
     Route("GET", "/v1/overview", "reader", health.get_overview, s.Overview),
     Route("GET", "/metrics", "reader", metrics.get_metrics, media=metrics.MEDIA),

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import re
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
 
 from msgspec import Raw
@@ -15,17 +16,18 @@ from tallyhouse.errors import Conflict, Expired, Invalid, JobClosed, NotFound, T
 from tallyhouse.model.explaining.explain import explain
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.explaining.seats import no_input, seats_of
+from tallyhouse.model.explaining.timeline import Times, timeline
 from tallyhouse.model.export import contributions, export, json_value, summary
-from tallyhouse.model.job import UNDECIDED, JobInfo
+from tallyhouse.model.job import UNDECIDED, JobInfo, version_named
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit
 from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
 from tallyhouse.web.jobs import find, on_job
+from tallyhouse.web.renderings import Events
 from tallyhouse.web.replies import EVENTS
 from tallyhouse.web.shapes import PAGE
-from tallyhouse.web.versions import insist
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.api import Forward
 from tallyhouse.wire.calls import (
@@ -36,11 +38,13 @@ from tallyhouse.wire.calls import (
     ReadInputs,
     ReadPage,
     ReadSeals,
+    ReadTimes,
     Seals,
     Submit,
     new_request,
 )
 from tallyhouse.wire.cursor import Cursor
+from tallyhouse.wire.following import once_fed, still_to_come
 from tallyhouse.wire.pages import read_all
 from tallyhouse.wire.transport.link import decoder
 
@@ -54,9 +58,8 @@ T = TypeVar("T")
 async def submit(x: Exchange, job: JobInfo) -> bytes:
     """Start a round, or find the one that has this key and question. With `wait`, also wait for its seal."""
     call = as_submit(job, x.body, new_request())
-    await x.check_held(job, ["cancel"], [call.key])
-    await insist(x, job, x.body.version, call)
     number = await x.caller(job).submit(call, x.shard_of(job))
+    await x.tag_anew(job)
 
     def render(page: Seals) -> bytes:
         seal = Raw(_json_if_judged(page.seals[0], job, call)) if page.seals else None
@@ -75,7 +78,8 @@ async def list_seals(x: Exchange, job: JobInfo) -> bytes:
     def render(page: Seals) -> bytes:
         return encode({"seals": [Raw(_json(seal, job)) for seal in page.seals], "ended": page.ended})
 
-    call = ReadSeals(job=job.id, after=x.query.after, limit=x.query.limit, wait=x.query.wait)
+    call = ReadSeals(job=job.id, after=x.query.after, limit=x.query.limit, until=x.query.until)
+    call.wait = x.query.wait if call.until is None or call.after < call.until else 0.0
     return await _page(x, job, call, render)
 
 
@@ -113,9 +117,15 @@ async def get_seal(x: Exchange, job: JobInfo) -> bytes:
 async def get_seal_of_key(x: Exchange) -> bytes:
     """The seal of a key's current input under the job's version and needs. It is not found until it seals."""
     job = await find(x)
-    call = FindKey(job=job.id, key=x.path.key)
-    await insist(x, job, x.query.version, call)
-    number = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
+    call = FindKey(job=job.id, key=x.path.key, version=version_named(x.query.version))
+
+    async def look() -> int:
+        number: int = decoder(int).decode(await x.ask(Forward(shard=job.shard, call=call)))
+        return number
+
+    number, wait = await once_fed(look, x.query.wait)
+    if not number:
+        raise NotFound(still_to_come(job.name, call.key))
 
     def render(seal: SealRecord) -> bytes:
         json = _json_if_judged(seal, job, call)
@@ -123,7 +133,7 @@ async def get_seal_of_key(x: Exchange) -> bytes:
             raise NotFound(f"key {call.key!r} has no round under the job's present version and needs")
         return json
 
-    return await _seal(x, job, _one(job, number, x.query.wait, x.query.ordered), render)
+    return await _seal(x, job, _one(job, number, wait, x.query.ordered), render)
 
 
 async def explain_seal(x: Exchange) -> bytes:
@@ -143,6 +153,14 @@ async def get_progress(x: Exchange, job: JobInfo) -> bytes:
     """How far an open or queued round has got, and which round holds it up. Any other is not found."""
     call = DescribeRound(job=job.id, round=x.path.round)
     return encode(decoder(Progress).decode(await x.ask(Forward(shard=job.shard, call=call))))
+
+
+@on_job
+async def get_timeline(x: Exchange, job: JobInfo) -> bytes:
+    """Where a sealed round's time went: the queue, workers or the cluster."""
+    seal, call = await _record(x, job), ReadTimes(job=job.id, round=x.path.round)
+    raw = await x.ask(Forward(shard=job.shard, call=call))
+    return await x.convert(len(raw), lambda: encode(timeline(seal, decoder(Times).decode(raw))))
 
 
 @on_job
@@ -198,27 +216,47 @@ async def stream_seals(x: Exchange) -> None:
         if not match or max(map(int, match.groups())) >= 2**32:
             raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
         x.query.id, x.query.after = map(int, match.groups())
-    job, place, wait = await find(x), Cursor(x.query.after), 0.0
     x.is_stream, x.response.headers["X-Accel-Buffering"] = True, "no"
-
-    def render(page: Seals) -> tuple[bytes, bool]:
-        before, events = place.after, []
-        place.take(seal.round for seal in page.seals)
-        for seal in page.seals:
-            passed = max(before, min(seal.round, place.after))
-            events.append(b"id: %d-%d\n" % (job.id, passed) + event("seal", _json(seal, job)))
-        return b"".join(events), page.ended
-
+    job, page = await _first_events(x)
     while True:
-        call = replace(place.call(job.id, PAGE, wait), ordered=x.query.ordered)
-        events, ended = await _page(x, job, call, render)
         await x.begin(EVENTS)  # only now, so that a bad start gets a status of its own
-        x.hold(len(events))
-        await x.write(events or KEEP_ALIVE)
+        x.hold(len(page.events))
+        await x.write(page.events or KEEP_ALIVE)
         x.release()
-        if ended:
+        if page.ended:
             return await x.write(event("end", b"{}"))
-        wait = KEEP_ALIVE_S
+        page = await _next_events(x, job, page.place, KEEP_ALIVE_S)
+
+
+@on_job
+async def _first_events(x: Exchange, job: JobInfo) -> tuple[JobInfo, Events]:
+    return job, await _next_events(x, job, Cursor(x.query.after), 0.0)
+
+
+async def _next_events(x: Exchange, job: JobInfo, place: Cursor, wait: float) -> Events:
+    """The streams that share a reply from the leader also share its rendering."""
+    call = replace(place.call(job.id, PAGE, wait), ordered=x.query.ordered)
+    raw = await x.ask(Forward(shard=job.shard, call=call))
+
+    async def render() -> Events | None:
+        def unless_large() -> Events | None:
+            page: Seals = decoder(Seals).decode(raw)
+            return None if any(seal.is_stored_apart for seal in page.seals) else _events(job, place, page)
+
+        return await x.site.load.convert(x.job_name, len(raw), unless_large)
+
+    if shared := await x.site.renderings.of(raw, (job.id, place.after, place.skip), render):
+        return shared
+    return await _rendered(x, job, raw, partial(_events, job, place))
+
+
+def _events(job: JobInfo, before: Cursor, page: Seals) -> Events:
+    place, events = replace(before), []
+    place.take(seal.round for seal in page.seals)
+    for seal in page.seals:
+        passed = max(before.after, min(seal.round, place.after))
+        events.append(b"id: %d-%d\n" % (job.id, passed) + event("seal", _json(seal, job)))
+    return Events(b"".join(events), page.ended, place)
 
 
 def event(name: str, json: bytes) -> bytes:
@@ -289,8 +327,13 @@ async def _page(
     render: Callable[[Seals], T],
     with_value: bool = True,
 ) -> T:
+    return await _rendered(x, job, await x.ask(Forward(shard=job.shard, call=call)), render, with_value)
+
+
+async def _rendered(
+    x: Exchange, job: JobInfo, raw: Raw, render: Callable[[Seals], T], with_value: bool = True
+) -> T:
     """The page ends with its first seal whose result is stored apart, which `x` renders by itself."""
-    raw = await x.ask(Forward(shard=job.shard, call=call))
     page: Seals = await x.convert(len(raw), lambda: decoder(Seals).decode(raw))
     for count, seal in enumerate(page.seals if with_value else [], 1):
         if seal.is_stored_apart:

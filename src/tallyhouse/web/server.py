@@ -5,14 +5,14 @@ import contextlib
 import traceback
 from functools import partial
 from importlib.resources import files
-from time import monotonic
 
 from aiohttp import web
 from msgspec.json import encode
 
-from tallyhouse.config.tokens import Token
-from tallyhouse.errors import TallyhouseError, Unauthorized
+from tallyhouse.config.tokens import Token, id_of
+from tallyhouse.errors import Stale, TallyhouseError, Unauthorized
 from tallyhouse.front.api import Front
+from tallyhouse.web import tags
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection
 from tallyhouse.web.exchange import UNREAD_S, Exchange
 from tallyhouse.web.openapi import describe
@@ -35,11 +35,10 @@ class Web:
         server = web.Server(self._handle, handler_cancellation=True)
         connect = partial(Connection, server, self.site.connections)
         tls = self.site.front.config.server_tls()
-        listener = await serve(where, connect, tls, GREET_S, STRANGERS)
-        self.site.stalls.watch(listener)
-        if tls:
-            self.site.connections.watch_tls(listener, monotonic())
-        return listener
+        return await serve(where, connect, tls, GREET_S, STRANGERS)
+
+    def token_ids(self) -> set[str]:
+        return {id_of(x.token) for x in self._authorized}
 
     def cut_revoked(self) -> None:
         for x in self._authorized:
@@ -51,7 +50,7 @@ class Web:
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
         connection = request.protocol
         assert isinstance(connection, Connection)
-        x, name = Exchange(self.site, request, connection.arrival), "none"
+        x, name = Exchange(self.site, request), "none"
         raw_path, _, raw_query = request.raw_path.partition("?")
         response, trusted, last_s = x.response, False, GREET_S
         try:
@@ -64,7 +63,7 @@ class Web:
             else:
                 response.force_close()
             x.path, x.query = route.arguments(raw_path, raw_query)
-            await self._run(route, x, connection)
+            await self._run(route, x)
             last_s = UNREAD_S  # the end of its reply may still be waiting here
         except TallyhouseError as error:
             traceback.clear_frames(error.__traceback__)  # or a cycle keeps a refused body for long
@@ -72,7 +71,6 @@ class Web:
         except ConnectionError:
             connection.cut()
         finally:
-            connection.answered()
             self.site.answered[name, response.status] += 1
             self.site.answered_teams[x.claims.team][name, response.status] += 1
         if not trusted or not request.content.is_eof():
@@ -91,19 +89,20 @@ class Web:
         except Unauthorized as error:
             raise Refused(error, 403) from None
 
-    async def _run(self, route: Route, x: Exchange, connection: Connection) -> None:
+    async def _run(self, route: Route, x: Exchange) -> None:
         async with x.bounded():
             try:
                 if route.role:
                     self._authorized.add(x)
-                if route.body:
+                if route.body and route.body is not bytes:
                     await x.read(route.body)
                 if route.role == "submitter":
-                    await connection.check_still_wanted()
-                x.held_since = connection.began if connection.was_held else None
+                    x.match = tags.parse(x.request.headers.getall("If-Match", []))
                 answer = await route.operation(x)
                 if answer is not None:
                     await x.reply(answer if isinstance(answer, bytes) else encode(answer), route.media)
+            except Stale:
+                raise tags.stale() from None
             finally:
                 self._authorized.discard(x)
 

@@ -8,14 +8,14 @@ from msgspec.structs import fields
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.limits import NAME_CHARS, TAGS, WAIT_S
 from tallyhouse.model.export import Contribution
-from tallyhouse.model.job import JobSpec
+from tallyhouse.model.job import NO_VERSION, JobSpec
 from tallyhouse.model.notes import Amounts
-from tallyhouse.model.seal import ClosedBy, Status, TagSeats
+from tallyhouse.model.seal import ClosedBy, Status, TagSeats, Withheld
 from tallyhouse.wire import api
-from tallyhouse.wire.calls import AskAgain, CancelledKeys
+from tallyhouse.wire.calls import LAST_ROUND, MOST_AGE_S, AskAgain, CancelledKeys
 
 PAGE = 256
-NO_VERSION = "(none)"  # since null, in a request, leaves the version open
+
 
 Count = Annotated[int, Meta(ge=0, le=2**32 - 1)]
 Whole = Annotated[int, Meta(ge=-(2**31), le=2**32 - 1)]
@@ -52,6 +52,10 @@ class KeyPath(JobPath):
     key: Annotated[str, Meta(description="The key, percent-encoded.")]
 
 
+class BlobPath(JobPath):
+    blob: Annotated[str, Meta(description="The blob's `id`.")]
+
+
 class JobQuery(Strict):
     id: Annotated[Count, Meta(description="Insist on this job id, not a later job of that name.")] = 0
 
@@ -76,6 +80,10 @@ class StreamQuery(AfterQuery):
 class PageQuery(AfterQuery):
     limit: Annotated[int, Meta(ge=1, le=4 * PAGE)] = PAGE
     wait: Wait = 0.0
+
+
+class SealsQuery(PageQuery):
+    until: Annotated[Count | None, Meta(description="Give no later round, as the job's `sealed`.")] = None
 
 
 class ContributorsQuery(JobQuery):
@@ -107,7 +115,7 @@ SpecChange = defstruct(
     [
         (field.name, (Whole if field.type is int else field.type) | UnsetType, UNSET)
         for field in fields(JobSpec)
-        if field.name not in ("handler", "aggregate", "team")
+        if field.name not in ("handler", "aggregate", "team", "source")
     ],
     bases=(Strict,),
 )
@@ -129,12 +137,23 @@ class Cancel(Strict):
     running: bool = False
 
 
+class Trim(Strict):
+    """Give one of these."""
+
+    before: Annotated[float, Meta(ge=0, le=MOST_AGE_S, description="An age, in seconds.")] | None = None
+    before_round: Annotated[int, Meta(ge=1, le=LAST_ROUND)] | None = None
+
+    def __post_init__(self) -> None:
+        if (self.before is None) == (self.before_round is None):
+            raise ValueError("give either before or before_round")
+
+
 class NewRound(Strict):
     """The same key gives the same round for as long as the input, the version and the needs are the same.
 
     With `after`, a new key is a conflict unless that is the latest round. With `retry`, a key whose round was
-    short, or thin, is asked again, and with `replace` one that has another input. With `needs_workers`, no
-    round starts while too few workers are live.
+    short, or thin, is asked again, and with `replace` one that has another input, which needs `If-Match`.
+    With `needs_workers`, no round starts while too few workers are live.
     """
 
     input: Value
@@ -146,6 +165,15 @@ class NewRound(Strict):
     version: Version = None
     needs: Needs = None
     meta: Annotated[dict[str, str] | None, Meta(description="For its tasks; no part of the question.")] = None
+
+
+class SourceRound(Struct):
+    """The round that a following job's round is about. If it is `withheld`, no worker was asked."""
+
+    round: int
+    status: Status
+    digest: str
+    withheld: Withheld | None
 
 
 class Seal(Struct, kw_only=True):
@@ -170,6 +198,7 @@ class Seal(Struct, kw_only=True):
     closed_by: ClosedBy
     cancelled: Annotated[bool, Meta(description="Its input was withdrawn before it started.")]
     sealed_at: Annotated[float | None, Meta(description="Unix time, for people only.")]
+    source: SourceRound | UnsetType = UNSET
     digest: str
 
 
@@ -182,6 +211,10 @@ class Export(Seal, kw_only=True):
     contributors: list[Contribution] | UnsetType = UNSET
     kept: bytes | UnsetType = UNSET
     input: Value = UNSET
+
+
+class Loaded(Struct):
+    value: Value
 
 
 class Input(Struct):
@@ -236,6 +269,9 @@ class JobBrief(Struct):
     spent: Amounts
     submitted: int
     opened: int
+    handler: str
+    needs: tuple[str, ...]
+    budget: Amounts
 
 
 class Overview(Struct):

@@ -17,6 +17,7 @@ from tallyhouse.model.job import JobInfo
 from tallyhouse.model.teams import Viewer, name_for, sees_job
 from tallyhouse.web.connection import Connections
 from tallyhouse.web.load import Load
+from tallyhouse.web.renderings import Renderings
 from tallyhouse.web.shapes import JobBrief, Overview
 from tallyhouse.wire.api import Status
 from tallyhouse.wire.caller import Caller
@@ -56,7 +57,7 @@ class Site:
         self.front = front
         self.load = Load()
         self.connections = Connections()
-        self.stalls = self.connections.stalls
+        self.renderings = Renderings()
         self.answered: Counter[tuple[str, int]] = Counter()  # by operation and status
         self.answered_teams: dict[str, Counter[tuple[str, int]]] = defaultdict(Counter)
         self.jobs: dict[
@@ -65,7 +66,7 @@ class Site:
         self.caller: Callable[[int, str], Caller] = lru_cache(KNOWN_JOBS)(lambda job, token: Caller(job))
         self.status: Callable[[Viewer], Shared[Status]] = _for_each_viewer(partial(read_status, front.router))
         self.overview: Callable[[Viewer], Shared[bytes]] = _for_each_viewer(self._overview)
-        self._listing: Shared[list[JobInfo] | None] = Shared(self._list_jobs)
+        self.listing: Shared[list[JobInfo] | None] = Shared(self._list_jobs)
 
     def recall(self, name: JobName) -> JobInfo | None:
         """After a forced recovery a job may be renamed at any time, and no call by its id would show that."""
@@ -83,12 +84,12 @@ class Site:
         jobs = None
         with contextlib.suppress(Unavailable):
             jobs = await self.front.jobs.all(None)
-        self._listing.fresh_s = max(FRESH_S, len(jobs or ()) / JOBS_PER_S)
+        self.listing.fresh_s = max(FRESH_S, len(jobs or ()) / JOBS_PER_S)
         return jobs
 
     async def _overview(self, viewer: Viewer) -> bytes:
-        (now, status), jobs = await asyncio.gather(self.status(viewer).dated(), self._listing.get())
-        self.overview(viewer).fresh_s = self._listing.fresh_s
+        (now, status), jobs = await asyncio.gather(self.status(viewer).dated(), self.listing.get())
+        self.overview(viewer).fresh_s = self.listing.fresh_s
 
         def render() -> bytes:
             briefs = [_brief(job, viewer) for job in jobs or () if sees_job(viewer, job.spec.team)]
@@ -107,4 +108,5 @@ def _brief(job: JobInfo, viewer: Viewer) -> JobBrief:
     }
     copied["name"] = name_for(viewer, job.spec.team, job.name)
     is_at_rate = bool(job.blocked) and job.blocked == job.spec.rate_limit
+    copied |= {"handler": job.spec.handler, "needs": job.spec.need.tags, "budget": job.spec.budget or {}}
     return JobBrief(deadline=job.spec.deadline, is_at_rate=is_at_rate, **copied)

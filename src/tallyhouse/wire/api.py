@@ -5,11 +5,13 @@ so a client may leave one that has been silent for SILENT_S with a call in fligh
 """
 
 from collections.abc import Awaitable, Callable
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Raw, Struct
+from msgspec import UNSET, Meta, Raw, Struct, UnsetType
+from msgspec.structs import replace
 
 from tallyhouse import limits
+from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats, Release
 from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.teams import Viewer
@@ -19,12 +21,12 @@ from tallyhouse.wire.calls import (
     REQUEST_BYTES,
     Call,
     ChangeJob,
+    ChooseVersion,
     DescribeJob,
     DescribeRound,
     FindKey,
     FindShort,
-    FindUse,
-    FindVersions,
+    PlanTrim,
     ReadClock,
     ReadCount,
     ReadDetail,
@@ -32,17 +34,22 @@ from tallyhouse.wire.calls import (
     ReadInputs,
     ReadPage,
     ReadSeals,
+    ReadTable,
+    ReadTimes,
     ReplicaStatus,
     Submit,
     SubmitMany,
     TakeTurn,
+    TrimJob,
 )
+from tallyhouse.wire.pins import PauseSweeps
 
 BUSY_BEAT_S = 0.04
 IDLE_BEAT_S = 1.0
 SILENT_S = 0.15
 AUDIT_EVENTS = 1000  # that are read by default
 UNSEEN = -1
+LONGEST_TTL_S = 3650 * 86_400
 UNKNOWN_ROLE = "unknown"  # of a token that was revoked after a forced recovery, and never listed
 
 AuditLimit = Annotated[int, Meta(ge=1)]
@@ -52,10 +59,9 @@ Forwarded = (
     | SubmitMany
     | FindKey
     | FindShort
-    | FindVersions
+    | ChooseVersion
     | ChangeJob
     | ReadCount
-    | FindUse
     | TakeTurn
     | DescribeJob
     | DescribeRound
@@ -63,8 +69,12 @@ Forwarded = (
     | ReadDetail
     | ReadDetails
     | ReadInputs
+    | ReadTable
+    | ReadTimes
     | ReadPage
     | ReadClock
+    | PlanTrim
+    | TrimJob
 )
 
 
@@ -86,6 +96,7 @@ class OpenJob(Call, kw_only=True):
     unreached: tuple[int, ...] = ()  # the front fills in the shards that it could not make the job on
     author: Author | None = None
     note: bytes | None = None  # unless None, the reply may be bytes, and the caller asks again with those
+    follows: int | None = None  # Stale unless the name's last deleted job had this id, or with 0, it had none
 
 
 class Forward(Call, kw_only=True):
@@ -103,6 +114,8 @@ class DeleteJob(Call, kw_only=True):
     name: str
     job: int  # its id, so that a delayed retry spares a later job of the same name
     shard: int | None = None  # its shard, for when the catalog is out of reach or does not list it
+    seen: int | None = None  # as in ChangeJob
+    seen_round: int | None = None
 
 
 class AllJobs(Call, kw_only=True):
@@ -231,6 +244,8 @@ class NodeStatus(Struct, kw_only=True):
     waiting: list[str]  # what keeps it from `serving`
     alarms: list[str]
     replicas: list[ReplicaStatus]  # those that answered
+    release: Release | None = None  # if it is in reach
+    zone: str = ""
 
 
 class Status(Struct, kw_only=True):
@@ -240,6 +255,17 @@ class Status(Struct, kw_only=True):
     leaders: list[str | None]  # by group; group 0 is the catalog
     live: Live
     pools: list[Capacity] = []  # each handler, alone and with the tags that jobs need
+    formats: Formats = UNKNOWN_FORMATS  # in force
+    zone_majorities: dict[str, list[int]] = {}  # by zone: the groups that its loss would stop
+    replace_after: float | None = None  # as in the view, like the next two
+    team_max_bytes: int | None = None
+    full_teams: list[str] = []  # of those that the caller sees
+    store: str = ""  # for large values, as that node names it
+    store_alarm: str = ""  # why it is out of that node's reach
+
+
+class ReadDiskUsage(Call, kw_only=True):
+    """model.disk_usage.DiskUsage. It needs every shard's majority."""
 
 
 class ReadUsage(Call, kw_only=True):
@@ -271,6 +297,7 @@ class IssueToken(Call, kw_only=True):
     max_priority: int | None = None
     author: Author | None = None
     request: Annotated[bytes, Meta(max_length=REQUEST_BYTES)] = b""  # random, and the same in each retry
+    ttl: Annotated[float, Meta(ge=1, le=LONGEST_TTL_S)] | None = None  # seconds, after which it is revoked
 
 
 class TokenInfo(Struct, frozen=True, kw_only=True):
@@ -280,6 +307,8 @@ class TokenInfo(Struct, frozen=True, kw_only=True):
     revoked: bool = False
     team: str = ""
     max_priority: int | None = None
+    expires_in: float | None = None  # seconds, and 0 once it has expired
+    last_used: float | None = None  # a Unix time, to the minute. An open connection counts.
 
 
 class ListTokens(Call, kw_only=True):
@@ -312,6 +341,7 @@ class AddNode(Call, kw_only=True):
     joined: int = 0  # see NodeInfo
     seen: int | None = None
     author: Author | None = None
+    zone: str = ""
 
 
 class RemoveNode(Call, kw_only=True):
@@ -322,6 +352,65 @@ class RemoveNode(Call, kw_only=True):
 
     name: str
     seen: int | None = None
+    author: Author | None = None
+
+
+class SetZones(Call, kw_only=True):
+    """None. Replicas then move until no zone has a majority of any group. `seen` is as for AddNode."""
+
+    zones: dict[str, str]  # by node. An empty one takes its zone away.
+    seen: int | None = None
+    author: Author | None = None
+
+
+LEAST_REPLACE_S = 1
+MOST_REPLACE_S = 365 * 86_400
+LEAST_TEAM_BYTES = 1024
+MOST_TEAM_BYTES = 1 << 60
+
+ReplaceAfter = Annotated[float, Meta(ge=LEAST_REPLACE_S, le=MOST_REPLACE_S)] | None | UnsetType
+TeamMaxBytes = Annotated[int, Meta(ge=LEAST_TEAM_BYTES, le=MOST_TEAM_BYTES)] | None | UnsetType
+
+
+class SetCluster(Call, kw_only=True):
+    """None. Changes those of the view's settings that it gives. `seen` is as for AddNode."""
+
+    replace_after: ReplaceAfter = UNSET
+    team_max_bytes: TeamMaxBytes = UNSET
+    seen: int | None = None
+    author: Author | None = None
+
+    @property
+    def settings(self) -> dict[str, float | None]:
+        given = {"replace_after": self.replace_after, "team_max_bytes": self.team_max_bytes}
+        return {name: value for name, value in given.items() if value is not UNSET}
+
+
+ViewChange = AddNode | RemoveNode | SetZones | SetCluster
+
+
+async def change_view(ask: Callable[[Any, Any], Awaitable[Any]], change: ViewChange) -> View:
+    """Returns the view that it was made for. It names that, so a late copy cannot undo a later change."""
+    view: View = await ask(ReadView(), View)
+    while await ask(replace(change, seen=view.version), int | None) is not None:
+        view = await ask(ReadView(), View)
+        if isinstance(change, RemoveNode) and change.name not in view.nodes:
+            break  # an attempt whose reply was lost has done it
+    return view
+
+
+class FinalizeUpgrade(Call, kw_only=True):
+    """None. Puts these formats in force. Conflict unless they are already, or every node reads them."""
+
+    formats: Formats
+    author: Author | None = None
+
+
+class SetStore(Call, kw_only=True):
+    """None. Conflict if the cluster's store is neither this one nor the one that it is `instead_of`."""
+
+    store: str
+    instead_of: str = ""
     author: Author | None = None
 
 
@@ -385,7 +474,13 @@ ApiCall = (
     | RevokeToken
     | AddNode
     | RemoveNode
+    | SetZones
+    | SetCluster
+    | ReadDiskUsage
+    | FinalizeUpgrade
     | ReadSighting
     | Recover
     | BackupCall
+    | PauseSweeps
+    | SetStore
 )

@@ -57,6 +57,27 @@ class ExportIds(ShardRead, kw_only=True):
     """JobIds."""
 
 
+class Capture(Struct, frozen=True, array_like=True):
+    """A replica's copy of its jobs. A call that names one goes only there, and is NotFound if that fails."""
+
+    node: str
+    backup: bytes  # random, and the same in the captures that follow from it
+    id: bytes
+
+
+class ExportChanges(ShardRead, kw_only=True):
+    """ChangePage: the first, of what has changed in the jobs since that capture, or else of everything."""
+
+    since: Capture | None = None
+
+
+class ExportMoreChanges(ShardRead, kw_only=True):
+    """ChangePage: a later page of that capture. They must be asked for in order."""
+
+    capture: Capture
+    page: int
+
+
 class JobPage(Struct, tag=True, kw_only=True):
     shard: int
     jobs: list[bytes]  # each as it would stand if no round after its last seal had opened
@@ -69,6 +90,16 @@ class JobPage(Struct, tag=True, kw_only=True):
     stood_still: float = 0.0
     inputs_apart: bool = False  # the jobs' queues have empty inputs, which InputPages give
     seq: int = 0  # the last record of history that they had written
+    epoch: int = 0
+
+
+class ChangePage(Struct, tag=True, kw_only=True):
+    shard: int
+    changes: bytes  # a list of those in rounds/replicated/changes.py
+    capture: Capture
+    starts_afresh: bool  # nothing that came before this page counts
+    done: bool
+    shard_state: JobPage  # with no jobs
 
 
 class JobIds(Struct, tag=True, kw_only=True):
@@ -93,7 +124,10 @@ class HistoryPage(Struct, tag=True, kw_only=True):
     done: bool  # the replica had nothing newer
     after: int = 0  # as it was asked for
     head: int = 0  # the newest record that the replica knew of
+    only_replacements: bool = False  # as it was asked for
 
 
-Export = ExportInputs | ExportJobs | ExportPiece | ExportHistory | ExportIds
+Export = (
+    ExportInputs | ExportJobs | ExportPiece | ExportHistory | ExportIds | ExportChanges | ExportMoreChanges
+)
 BackupCall = ReadIndex | Export

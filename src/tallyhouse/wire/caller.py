@@ -8,7 +8,6 @@ A call that is slower than another driver's changes would be stale for ever, so 
 import asyncio
 import contextlib
 import itertools
-import math
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
@@ -20,18 +19,23 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, Stale, TallyhouseError
 from tallyhouse.model.job import JobInfo
+from tallyhouse.model.notes import Amounts
 from tallyhouse.wire.calls import (
     LAST_ROUND,
     ChangeJob,
+    DescribeJob,
+    PlanTrim,
     ReadCount,
     Refusal,
     Submit,
     SubmitMany,
     Taken,
     TakeTurn,
+    TrimJob,
 )
 
 Ask = Callable[[Any, Any], Awaitable[Any]]  # takes a call for the job's shard, and the type of its reply
+Rebudget = Callable[[Amounts], Amounts]
 CANCEL_KEYS = 1000  # of the cancels that go together
 TRIES = 2  # that are stale, before a call takes a turn
 TURN_S = 1.0  # besides twice the time of its last try
@@ -55,7 +59,7 @@ class Caller:
 
     def __init__(self, job: int) -> None:
         self._job, self._client, self._serials = job, os.urandom(16), itertools.count(1)
-        self._seen, self.seen_at = 0, -math.inf
+        self._seen = 0
         self._reading, self._changing, self._cancelling = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._has_turn = False
         self._cancels: dict[_Cancel, None] = {}  # that have yet to return, in order
@@ -101,8 +105,11 @@ class Caller:
                 return taken
             await self._renew(seen, ask)
 
-    async def change(self, ask: Ask, **fields: Any) -> JobInfo:
-        """A shard ignores a serial that it has passed, so changes go one at a time."""
+    async def change(self, ask: Ask, budget: Rebudget | None = None, **fields: Any) -> JobInfo:
+        """A shard ignores a serial that it has passed, so changes go one at a time.
+
+        `budget` makes the new one from the present one, which is read after the count and so is no older.
+        """
         began = monotonic()
         async with self._changing:
             call = ChangeJob(job=self._job, client=self._client, serial=next(self._serials), **fields)
@@ -111,6 +118,9 @@ class Caller:
                 with contextlib.suppress(Stale):
                     async with self._trying(tries, ask):
                         seen = await self._read_count(ask, ReadCount(job=self._job))
+                        if budget:
+                            present: JobInfo = await ask(DescribeJob(job=self._job), JobInfo)
+                            call.spec = call.spec | {"budget": budget(present.spec.budget or {})}
                         start_in = call.start_in and max(0.0, call.start_in - (monotonic() - began))
                         info: JobInfo = await ask(replace(call, seen=seen, start_in=start_in), JobInfo)
                         return info
@@ -137,6 +147,11 @@ class Caller:
                 return mine.info
         finally:
             del self._cancels[mine]
+
+    async def trim(self, plan: PlanTrim, ask: Ask) -> JobInfo:
+        """The first call fixes the last round, so that a late copy of the second takes no more."""
+        info: JobInfo = await ask(TrimJob(job=self._job, last=await ask(plan, int)), JobInfo)
+        return info
 
     async def withdraw(self, owner: bytes, ask: Ask, running: bool = False) -> None:
         """The queued inputs that only this run was given. It wants no more, so any copy is harmless."""
@@ -185,7 +200,7 @@ class Caller:
 
     async def _read_count(self, ask: Ask, call: ReadCount | TakeTurn) -> int:
         count: int = await ask(call, int)
-        self._seen, self.seen_at = count, monotonic()
+        self._seen = count
         return count
 
 

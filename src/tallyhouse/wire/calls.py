@@ -13,19 +13,22 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
+from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats, Release
+from tallyhouse.formats.older import KeysOf
+from tallyhouse.histograms import Durations
 from tallyhouse.model.audit import Author
-from tallyhouse.model.job import UNCHOSEN, UNDECIDED, JobInfo, JobSpec
+from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.notes import meta_bytes
 from tallyhouse.model.question import HASH_BYTES
-from tallyhouse.model.seal import SealRecord
+from tallyhouse.model.seal import SealRecord, SourceRound
 from tallyhouse.model.seal_totals import SealTotals
 from tallyhouse.model.teams import Viewer
 
 BATCH_INPUTS = 2048  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
-FIRST_KEYS = 16  # of a run, whose stored grades choose its version
 REQUEST_BYTES = 20
 LAST_ROUND = 2**32 - 1
+MOST_AGE_S = 1e9  # under today's Unix time, which is no age
 
 Owner = Annotated[bytes, Meta(max_length=16)]  # random, for a run that may withdraw its own inputs
 T = TypeVar("T")
@@ -57,10 +60,10 @@ class Insisting(JobCall, kw_only=True):
 
     version: str | None = UNDECIDED  # for a job that names none, it chooses the workers
     needs: Annotated[tuple[str, ...], Meta(max_length=limits.TAGS)] | None = None
-    is_chosen: bool = False  # its user named no version, so a grade of an unknown one will do too
+    is_chosen: bool = False  # for a run that named none, so a grade of an unknown version will do too
 
 
-class Submit(Insisting, kw_only=True, omit_defaults=True):
+class Submit(Insisting, kw_only=True, omit_defaults=True, gc=False):
     """int: the round's number. A key that has a round for the same question gives that round.
 
     The question is the input, the version and the needs. If only the input differs, it is a Conflict.
@@ -78,25 +81,23 @@ class Submit(Insisting, kw_only=True, omit_defaults=True):
     input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
     raw_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # see model.question.hashes_of_input
     seen: int | None = None  # from ReadCount. Stale if its key has been changed since.
+    seen_round: int | None = None  # with `seen`, the state that an HTTP request names: see stamps.py
     resent: bool = False  # another copy may have arrived, or may yet
     owner: Owner = b""
     meta: dict[str, str] | None = None  # for a new round's tasks, and no part of the question
     withdraws: bool = False  # a new round's input, in the entry that queues it, as its run is out of time
-    favours: Annotated[str, Meta(max_length=limits.NAME_CHARS + 1)] = UNDECIDED  # see `run_version`
-    follows: int = 0  # an earlier round of that run, whose version it takes if the shard has chosen since
-    insists: bool = False  # on that version: until then, Overloaded instead of another run's grade
+    is_backlog: bool = False  # its input stays queued until its floor of workers is live
+    favours: str = ""  # these three are only in logs of formats 7 to 9: see versions/unchosen.py
+    follows: int = 0
+    insists: bool = False
+    source: SourceRound | None = (
+        None  # only a leader gives it, with the seal that it adds to a follower's input
+    )
 
     @property
     def shared_bytes(self) -> int:
         """Of the texts that each submit of a run repeats, beside its key and input."""
-        return meta_bytes(self.meta) + len(
-            "".join([self.version or self.favours, *(self.needs or ())]).encode()
-        )
-
-    @property
-    def run_version(self) -> str | None:
-        """A run that could not choose its version leaves that to the shard: see versions/unchosen.py."""
-        return UNCHOSEN + self.favours if self.is_chosen and self.version == UNDECIDED else self.version
+        return meta_bytes(self.meta) + len("".join([self.version or "", *(self.needs or ())]).encode())
 
 
 class SubmitMany(Insisting, kw_only=True):
@@ -132,37 +133,39 @@ class Taken(Struct, array_like=True):
     lacks_workers: str  # how the job's live workers fall short of its floor, or ""
     slowdown: str = ""  # how its tasks' trouble holds it back
     settled: int = 0  # rounds, the sealed ones included
+    held: str = ""  # why its queue does not move, if that is for workers, a version or a resume
 
 
 class FindKey(Insisting, kw_only=True):
     """int: the round of the key's current input by the job's present judges, sealed or not.
 
     If it has only rounds by other judges, it is the latest of those. NotFound if it has no round.
+    A following job answers 0 while that round is still to come from its source.
     """
 
     key: str
 
 
-class FindVersions(Insisting, kw_only=True):
-    """Versions: which could grade a run with these keys. Those past FIRST_KEYS only settle a tie."""
+class ChooseVersion(Insisting, kw_only=True):
+    """Chosen, for a run. Conflict if it would be a guess: see leading/starting/versions.py.
 
-    keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)]
-    until: int | None = None  # the last round from before the run, whose own say nothing of the file
-    has_more: bool = False  # keys that cannot be seen yet. If these are new, the job's other grades decide.
-    by_key: bool = False  # it asks for `graders`
-    of_round: int = 0  # it asks only what that was queued with, as `stored`: UNDECIDED once it has settled
+    Inputs that earlier runs left queued for a version that is no longer served, unnamed, move to this one.
+    """
+
+    keys: Annotated[list[str], Meta(max_length=BATCH_INPUTS)] = []  # a sample, seldom looked up
 
 
-class Versions(Struct, array_like=True):
-    served: list[str | None]  # by the live workers, the best first; or the job's own
-    stored: str | None  # the best, if it has graded any of these keys or none is served; or UNDECIDED
+class Chosen(Struct, array_like=True):
+    version: str | None
     needs: tuple[str, ...]
     submitted: int  # the job's highest round so far
-    is_proven: bool = True  # the best has graded some of these keys, or the job's last, with no failure since
-    graders: dict[str, list[str | None]] = {}  # by key: the served versions that have graded it
-    is_tied: bool = False  # another has graded as many of these keys, so further ones may change the best
-    may_gain: bool = False  # the best is not proven, and another version's workers may be reconnecting
+    is_firm: bool = True  # or else none is served, and it is only that of the keys' stored grades, if any
     is_the_jobs: bool = False  # the job names it
+
+    @property
+    def for_queue(self) -> str | None:
+        """For inputs that outlast their driver. UNDECIDED follows the job, or is chosen as they start."""
+        return self.version if self.is_firm and not self.is_the_jobs else UNDECIDED
 
 
 def new_requests(count: int) -> list[bytes]:
@@ -195,19 +198,20 @@ class ChangeJob(JobCall, kw_only=True):
     serial: int = 0  # rises with each of its changes, so that a delayed retry cannot undo a later one
     name: str | None = None  # only the steward gives one, to part two jobs that a recovery left with one name
     input: bytes | None = None
-    spec: dict[str, Any] = {}  # JobSpec fields to change, as builtins; not aggregate or handler
+    spec: Annotated[dict[str, Any], KeysOf(JobSpec)] = {}  # to change, as builtins; not aggregate or handler
     state: Literal["running", "paused", "closed", "deleted"] | None = None
     start_in: float | None = None  # seconds to the next periodic start
     start_at: float | None = None  # or its time on the shard's clock, which no delay on the way can shift
-    is_first_start: bool = False  # and nothing is changed if the job has begun
+    is_first_start: bool = False  # it is ignored once the job has started, or with an `input`, has one
     cancel: bool | CancelledKeys = False  # withdraw the queued inputs, or only those with these keys,
-    spares: list[int] = []  # but not these spooled rounds, whose keys the leader found only to hash alike,
+    spares: list[int] = []  # but not these rounds, such as spooled ones whose keys only hash alike,
     until: int | None = None  # up to this round, so that a copy spares later inputs,
     owner: Owner = b""  # and only if this run alone has been given them
     running: bool = False  # and also stop such open rounds, which then settle with what they hold
     stop_in: Annotated[float, Meta(ge=0, le=1e9)] | None = None  # seconds until the owner's are all stopped
     seen: int | None = None  # from ReadCount. Stale if what it sets has been set since.
-    resent: bool = False  # as in Submit
+    seen_round: int | None = None  # as in Submit
+    resent: bool = False  # likewise
     still_listed: bool = False  # a delete that the catalog does not know of, and so might undo with a create
     author: Author | None = None
 
@@ -237,20 +241,26 @@ def as_resent(call: Any) -> Any:
     return replace(call, resent=True) if isinstance(call, Submit | ChangeJob) else call
 
 
+class PlanTrim(JobCall, kw_only=True):
+    """int: the last sealed round that meets both bounds, or the last trimmed. Conflict as for TrimJob."""
+
+    before_round: Annotated[int, Meta(ge=1, le=LAST_ROUND)] = LAST_ROUND
+    before_s: Annotated[float, Meta(ge=0, le=MOST_AGE_S)] | None = None  # it started at least so long ago
+
+
+class TrimJob(JobCall, kw_only=True):
+    """JobInfo. Expires the rounds up to `last`. Conflict if one has not sealed, or a follower needs it."""
+
+    last: Annotated[int, Meta(ge=0, le=LAST_ROUND)]
+    author: Author | None = None
+
+
 class ConfirmUnlisted(JobCall, kw_only=True):
     """None. The catalog has dropped a job that was deleted while it was `still_listed`."""
 
 
 class ReadCount(JobCall, kw_only=True):
     """int: how many changes the job has had, for `seen`. It may be out of date, which is safe."""
-
-
-class FindUse(JobCall, kw_only=True):
-    """bool: whether, in the last so many seconds, the job may have been created, or used in these ways."""
-
-    seconds: float
-    keys: list[str] = []  # submitted or cancelled
-    ways: list[str] | None = None  # see replica/demand.py's `ways_of`. None stands for any.
 
 
 class TakeTurn(JobCall, kw_only=True):
@@ -320,6 +330,22 @@ class ReadInputs(JobCall, kw_only=True):
     rounds: Annotated[list[Annotated[int, Meta(ge=0, le=LAST_ROUND)]], Meta(min_length=1, max_length=256)]
 
 
+class ReadTable(JobCall, kw_only=True):
+    """model.tables.TablePage: the first rounds after `after`. `until` is the last wanted, and has sealed."""
+
+    after: Annotated[int, Meta(ge=0, lt=LAST_ROUND)]
+    until: Annotated[int, Meta(ge=1, le=LAST_ROUND)]
+    seats: bool = False
+    trimmed: int = 0  # these two are as its caller saw the job. A follower that lacks either gives NotLeader.
+    spent: dict[str, int | float] = {}
+
+
+class ReadTimes(JobCall, kw_only=True):
+    """model.explaining.timeline.Times of a settled round, from the leader."""
+
+    round: Annotated[int, Meta(ge=0, le=LAST_ROUND)]
+
+
 class ReadPage(JobCall, kw_only=True):
     """bytes: one page of the values of a sealed round that has them stored apart. As for ReadDetail."""
 
@@ -336,6 +362,24 @@ class ListJobs(Call, kw_only=True):
 
     after: int = 0  # a job's id
     viewer: Viewer = None
+
+
+class ReadSizes(Call, kw_only=True):
+    """ShardSizes, from a shard's leader."""
+
+    viewer: Viewer = None
+
+
+class JobSize(Struct, array_like=True):
+    name: str
+    team: str
+    size_bytes: int
+    growth: int | None  # bytes a day
+
+
+class ShardSizes(Struct, array_like=True):
+    jobs: list[JobSize]
+    is_partial: bool
 
 
 class ReadEvents(Call, kw_only=True):
@@ -400,6 +444,12 @@ class ReplicaStatus(Struct, kw_only=True):
     still_listed: dict[int, str] = {}  # of a shard: some deleted jobs that the catalog has yet to hear of
     gateway_nodes: list[str] = []  # of the catalog: the nodes from which it hears a gateway
     chores_s: dict[str, float] = {}  # of the catalog: each node's latest wire.mesh.ChoreTime
+    releases: dict[str, Release] = {}  # of the catalog: those of the nodes that are linked to it
+    formats: Formats = UNKNOWN_FORMATS  # in force, by its log. A shard knows only its own.
+    syncs: Durations | None = None  # of its log, since the process started
+    commits: Durations | None = None  # of a shard: those that it made as leader
+    team_bytes: dict[str, int] | None = None  # of history, from a shard's leader, if teams have a limit
+    led_badly: bool = False  # it has lately been too starved to lead: see replica/starvation.py
 
 
 class PassLead(Call, kw_only=True):
@@ -429,12 +479,11 @@ ShardCall = (
     | Submit
     | SubmitMany
     | FindKey
-    | FindVersions
+    | ChooseVersion
     | ChangeJob
     | ConfirmUnlisted
     | ConfirmJob
     | ReadCount
-    | FindUse
     | TakeTurn
     | DescribeJob
     | DescribeRound
@@ -443,6 +492,8 @@ ShardCall = (
     | ReadDetail
     | ReadDetails
     | ReadInputs
+    | ReadTable
+    | ReadTimes
     | ReadPage
     | ListJobs
     | ReadEvents
@@ -451,5 +502,8 @@ ShardCall = (
     | Recall
     | AbandonGaps
     | ReadClock
+    | PlanTrim
+    | TrimJob
+    | ReadSizes
 )
 ReplicaCall = ReplicaState | PassLead | ForceRecover

@@ -33,15 +33,42 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.key.startswith(DROP) and len(self.key) <= len(DROP) + JOB_BYTES
 
 
+class KeyRange(NamedTuple):
+    start: bytes
+    end: bytes
+    is_whole: bool = False  # all of its records go, so none need be read
+
+
+class Trimmed(NamedTuple):
+    """Where to find one job's trimmed records."""
+
+    seq: int  # they have no higher numbers
+    ranges: tuple[KeyRange, ...]
+
+
 class Keeping:
-    """Judges records by their own word. A shard's state may know that some are needed for longer."""
+    """Judges records by their own word. A shard's state may know that some last longer, or are trimmed."""
 
     def expiry(self, record: Record) -> float:
         """No sooner than `expires`. A large body may have been left out."""
         return record.expires
 
     def has_expired(self, record: Record, now: float) -> bool:
-        return record.expires <= now and self.expiry(record) <= now
+        return (record.expires <= now and self.expiry(record) <= now) or self.is_trimmed(record, now)
+
+    def is_trimmed(self, record: Record, now: float) -> bool:
+        return False
+
+    def slimmed(self, record: Record) -> bytes:
+        """Its body, less what a trim has made needless."""
+        return record.body
+
+    def trimmed(self, now: float) -> list[Trimmed]:
+        return []
+
+    def for_sweep(self) -> "Keeping":
+        """What deletes records, which may spare some that no reader is given."""
+        return self
 
     def still_needs(self, order: Record, now: float) -> bool:
         """Whether a replica that has been away until now could find the order's rows only by the order."""
@@ -100,7 +127,28 @@ class Copy(msgspec.Struct, frozen=True, tag="history.copy"):
     beside: dict[int, int] = {}  # a hash of each one's key, by its number
 
 
-HistoryCall = Lookup | ListKeys | Copy
+class CopyFiles(msgspec.Struct, frozen=True, tag="history.copy_files"):
+    """Asks for the next piece of a copy of the history's files, or for the last one again."""
+
+    name: bytes  # random, for one copy
+    least_bytes: int  # it is refused unless the files' size is between these
+    most_bytes: int
+    piece: int = 0
+
+
+class Part(NamedTuple):
+    file: int  # of large bodies, or 0 for the database
+    offset: int
+    data: bytes
+
+
+class Piece(msgspec.Struct, array_like=True):
+    parts: list[Part] = []
+    removed: list[int] = []  # files that are no longer needed
+    database_bytes: int | None = None  # only in the last
+
+
+HistoryCall = Lookup | ListKeys | Copy | CopyFiles
 
 
 class Reinstate(msgspec.Struct, frozen=True, tag="history.reinstate"):
@@ -137,3 +185,4 @@ class HistoryReply(msgspec.Struct, frozen=True, tag="history.reply"):
     doubts: Spans = ()
     cuts: Cuts = NO_CUTS
     is_numbered_otherwise: bool = False  # than the one that asked to Copy
+    piece: Piece | None = None  # for CopyFiles, unless that is refused

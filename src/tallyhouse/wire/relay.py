@@ -77,3 +77,4 @@ class LinkHello(Struct, kw_only=True):
     protocol: int
     token: str  # needs the role `worker`. It lends workers nothing: each Hello has a token of its own.
     name: str
+    standby_for: str = ""  # the node of its active link, unless it is moving or has none

@@ -43,7 +43,7 @@ def call_plain(handler: Handler, wait: Wait, task: Task) -> Result:
         return of_exception(error)
     _end_fork(pid, None)
     if not hasattr(type(value), "__await__"):
-        return of_value(value)
+        return of_value(value, task.host.has_store)
     try:
         return wait(call_async(lambda _: value, task))
     except concurrent.futures.CancelledError:
@@ -71,7 +71,7 @@ async def call_async(handler: Handler, task: Task) -> Result:
             return INTERRUPTED
         return of_exception(error)
     _end_fork(pid, None)
-    return of_value(value)
+    return of_value(value, task.host.has_store)
 
 
 def _end_fork(pid: int, error: BaseException | None) -> None:

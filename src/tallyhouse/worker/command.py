@@ -18,18 +18,24 @@ from io import BufferedReader, FileIO
 from itertools import count
 
 from tallyhouse import limits, values
+from tallyhouse.blobs import Blob, Stub
 from tallyhouse.errors import Invalid
-from tallyhouse.model.notes import encode_state, sound_amounts
+from tallyhouse.model.notes import sound_amounts
+from tallyhouse.transfers.blobs import with_blobs_as
+from tallyhouse.transfers.cache import file_chunks
 from tallyhouse.wire.worker import ABSTAINED, ERROR
-from tallyhouse.worker.children import LAST_WORDS_S, QUICK_BYTES
+from tallyhouse.worker.children import FILE_TAG, LAST_WORDS_S, QUICK_BYTES
+from tallyhouse.worker.confirmations import Answer
 from tallyhouse.worker.launcher import Ends, Main
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
-from tallyhouse.worker.results import RETRY, Result, of_retry, of_text, of_value
+from tallyhouse.worker.results import RETRY, OversizeResult, Result, of_retry, of_text, of_value
+from tallyhouse.worker.stored import encode_state, spool
 from tallyhouse.worker.task import Task, TaskNote
 
 DRAIN_VARIABLE = "TALLYHOUSE_DRAIN_FD"
 LINE_BYTES = 8 * limits.VALUE_BYTES  # JSON is longer than the encoding that the limit is on
+STORED_LINE_BYTES = 64 * limits.MIB  # with a store. To parse a line holds the GIL, so more must go as a file.
 _SHOWN_CHARS = 200
 _LOG_LINE_BYTES = 1 << 20
 _LAST_LOGS_S = 0.2
@@ -37,6 +43,7 @@ _LONGEST_RETRY_S = 1e9
 _TASK_FIELDS = "job", "key", "round", "seat", "seed", "remaining", "draining", "attempt", "meta"
 _FAILURES = "retry", "error", "abstain"
 _RECENT_TASKS = 8  # of one process, whose spend may follow their replies
+_TOO_DEEP = f"nested more than {values.MAX_DEPTH} deep"
 _FORMS = 'one line with {"value": ...}, {"error": "..."}, {"abstain": "..."} or {"retry": SECONDS}'
 
 
@@ -54,7 +61,7 @@ class Command:
     loading_s = 15.0  # one that hangs before it reads looks the same
 
     def __init__(self, argv: list[str], warn: Callable[..., None]) -> None:
-        self._argv = argv
+        self.main: Main = partial(_become, argv)
         self.name = f"the command {argv[0]!r}"
         self._task_ids = count(1)
         self._warn_once = cache(partial(warn, "the command %r %s", argv[0]))
@@ -62,9 +69,6 @@ class Command:
         logs = BufferedReader(private(FileIO(reads, "r")))
         self._copier = threading.Thread(target=_copy_logs, args=[logs], name="tallyhouse-logs", daemon=True)
         self._copier.start()
-
-    def take_main(self) -> Main:
-        return partial(_become, self._argv)
 
     def converse(self) -> "Lines":
         return Lines(self._task_ids, self._warn_once)
@@ -99,26 +103,49 @@ class Lines:
         self._task_id = 0
         self._answered_id = 0
         self._tickets: dict[int, bytes] = {}  # by id
+        self._asked: dict[int, object] = {}  # by number: the "confirm" of each note of this task that waits
+        self._numbers = count(1)
+        self._has_store = False
         self.goes_on = True
         self.notes: list[TaskNote] = []
+
+    def greeting(self) -> bytes:
+        return b""
 
     def request(self, task: Task) -> bytes:
         self._task_id = next(self._task_ids)
         self._tickets = dict([*self._tickets.items(), (self._task_id, task.ticket)][-_RECENT_TASKS:])
         fields = {name: getattr(task, name) for name in _TASK_FIELDS}
-        fields["saved"] = values.to_json(task.saved)
-        asked = {"task_id": self._task_id, **fields, "input": values.to_json(task.input)}
-        if len(task.offer.input) <= QUICK_BYTES:
+        if task.source:
+            fields["source"] = shown = task.source.to_dict()
+            if task.source._has_blobs:
+                shown["value"] = values.to_json(task.source.load())
+        self._has_store = task.host.has_store
+        fields["saved"] = _json_for(task, task.saved)
+        asked = {"task_id": self._task_id, **fields, "input": _json_for(task, task.input)}
+        if task.asked_bytes <= QUICK_BYTES and not task.has_files:
             return json.dumps(asked).encode() + b"\n"
         return "".join(json.JSONEncoder().iterencode(asked)).encode() + b"\n"  # `dumps` holds the GIL
+
+    def confirmed(self, number: int, answer: Answer) -> bytes:
+        """Nothing once it has replied, since its next line of input must be a task."""
+        if number not in self._asked:
+            return b""
+        told = {"task_id": self._task_id, "confirm": self._asked.pop(number), "confirmed": not answer.refusal}
+        if answer.refusal:
+            told["error"] = answer.refusal
+        if answer.has_budget is not None:
+            told["has_budget"] = answer.has_budget
+        return json.dumps(told).encode() + b"\n"
 
     def farewell(self, wait_s: float) -> bytes:
         return b""
 
     def take(self, output: bytearray, has_ended: bool = False) -> bytes:
         end = output.find(b"\n") + 1
-        if (end or len(output)) > LINE_BYTES:
-            raise ValueError(f"it wrote a line over the limit of {LINE_BYTES:,} bytes")
+        if (end or len(output)) > (most := STORED_LINE_BYTES if self._has_store else LINE_BYTES):
+            advice = '; give the path of a file as {"$file": PATH}' if self._has_store else ""
+            raise OversizeResult(f"in a line over the limit of {most:,} bytes{advice}")
         if has_ended and not end and _parse(bytes(output)):  # a whole last line needs no newline
             end = len(output)
         line = bytes(output[:end])
@@ -129,10 +156,10 @@ class Lines:
         """A reply with no id is the process's last."""
         if not line.strip():
             return None
-        reply = _parse(line)
+        reply = _parse(line, self._with_file if FILE_TAG in line else None)
         task_id = reply.get("task_id")
-        result = _result_of(reply)
-        if reply.keys() & {"save", "spend"}:
+        result = _result_of(reply, self._has_store)
+        if reply.keys() & {"save", "spend"} or (result is None and reply.get("confirm")):
             self._note(reply, result, line)
             if result is None and "value" not in reply and not _failures_in(reply):
                 return None
@@ -149,7 +176,23 @@ class Lines:
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
         self._answered_id = self._task_id
+        self._asked.clear()
         return result
+
+    def _with_file(self, members: dict[str, object]) -> object:
+        """A copy is taken now, so the command may change the file once it has its next task."""
+        if members.keys() != {"$file"} or not isinstance(path := members["$file"], str):
+            return members
+        if not self._has_store:
+            raise Invalid('a "$file" needs a cluster that has a --store')
+        try:
+            if (size := os.stat(path).st_size) > limits.OBJECT_BYTES:
+                raise OversizeResult(f"a file of {size:,} bytes; the limit is {limits.OBJECT_BYTES:,}")
+            if not os.path.isfile(path):
+                raise OSError(f"{path!r} is not a regular file")
+            return Blob(Stub(spool(file_chunks(path))))
+        except OSError as error:
+            raise Invalid(f'its "$file" cannot be taken: {error}') from None
 
     def _note(self, said: dict[str, object], result: Result | None, line: bytes) -> None:
         """Each sound part is kept, whatever is wrong with the others."""
@@ -167,9 +210,19 @@ class Lines:
         amounts, fault = sound_amounts('its "spend"', {} if spend is None else spend)
         self.notes.append(note := TaskNote(self._tickets[number], amounts=amounts))
         if save is not None:
-            note.state = encode_state(values.from_json(save))
+            note.state = encode_state(values.from_json(save), self._has_store)
         if fault:
             raise Invalid(fault)
+        if said.get("confirm") and not result and number == self._task_id != self._answered_id:
+            note.number = next(self._numbers)
+            self._asked[note.number] = said["confirm"]
+
+
+def _json_for(task: Task, value: object) -> object:
+    """Each blob has the path of its file."""
+    if task.has_files:
+        with_blobs_as(task.blobs.path_of, value)
+    return values.to_json(value)
 
 
 def _failures_in(reply: dict[str, object]) -> dict[str, object]:
@@ -177,7 +230,7 @@ def _failures_in(reply: dict[str, object]) -> dict[str, object]:
     return {name: reply[name] for name in _FAILURES if reply.get(name) not in (None, "", 0)}
 
 
-def _result_of(reply: dict[str, object]) -> Result | None:
+def _result_of(reply: dict[str, object], has_store: bool) -> Result | None:
     """Some languages write every field, so beside a value one that is "", false or 0 is not set.
 
     Others write null for what is not set. So where only one field is not null, that one is meant.
@@ -193,8 +246,17 @@ def _result_of(reply: dict[str, object]) -> Result | None:
         case {"abstain": reason} if reason not in (None, False):
             return of_text(ABSTAINED, str(reason))
         case {"value": value} if not said:
-            return of_value(values.from_json(value))
+            return of_value(_from_json(value), has_store)
     return None
+
+
+def _from_json(value: object) -> object:
+    try:
+        return values.from_json(value)
+    except ValueError as error:
+        if isinstance(error.__context__, RecursionError):
+            raise OversizeResult(_TOO_DEEP) from None
+        raise
 
 
 def _unexpected(line: bytes, expected: str) -> ValueError:
@@ -219,8 +281,13 @@ def _write_all(descriptor: int, data: bytes) -> None:
             data = data[os.write(descriptor, data) :]
 
 
-def _parse(line: bytes) -> dict[str, object]:
-    with suppress(ValueError, RecursionError):
-        if isinstance(reply := json.loads(line), dict):
-            return reply
-    return {}
+def _parse(line: bytes, convert: Callable[[dict[str, object]], object] | None = None) -> dict[str, object]:
+    try:
+        reply = json.loads(line, object_hook=convert)
+    except RecursionError:
+        raise OversizeResult(_TOO_DEEP) from None
+    except (Invalid, OversizeResult):
+        raise
+    except ValueError:
+        return {}
+    return reply if isinstance(reply, dict) else {}

@@ -14,14 +14,16 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from math import inf
+from typing import Any
 
 import msgspec
 
 from tallyhouse import errors, limits, timers
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire import worker as wire
-from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, TIMED_PROTOCOL, Splitter, decode, frame
+from tallyhouse.wire.frames import HEADER, PACED_PROTOCOL, Splitter, decode, frame
 from tallyhouse.worker import results
+from tallyhouse.worker.confirmations import Answer, Confirmation
 from tallyhouse.worker.dialer import RELAY, Broken, Lost, Moved, NoWelcome
 from tallyhouse.worker.notebook import Notebook
 from tallyhouse.worker.pacer import Pacer
@@ -35,6 +37,7 @@ LATE_LOAD_BYTES = 32 << 10
 PARTING_S = 0.2  # for the tasks that are on their way to a worker that is returning to its relay
 FEW_TASKS = 4  # an idle worker with fewer than this, unanswered ones included, has no frames to save
 SHARED_OFFERS_BYTES = 16 << 10
+NO_NOTES = "cannot save state or count spend until its node and relay are upgraded"
 
 _CANCELLED = int(Code.CANCELLED)
 _beat = struct.Struct(HEADER.format + wire.RECEIVED.format[1:])
@@ -51,7 +54,7 @@ class _AnyWelcome(wire.Welcome, kw_only=True):
 _welcome = msgspec.msgpack.Decoder(_AnyWelcome)
 _reject = msgspec.msgpack.Decoder(wire.Reject)
 _names = msgspec.msgpack.Decoder(list[str])
-_noted = msgspec.msgpack.Decoder(list[tuple[int, str]])
+_noted = msgspec.msgpack.Decoder(list[wire.Noted])
 _outcomes = struct.Struct("<8s4sI").iter_unpack  # job and origin, seat, outcome
 
 
@@ -71,14 +74,16 @@ class WorkerCore:
 
     __slots__ = (
         "_connected", "_controls", "_crowded", "_done", "_fresh", "_give_up_at", "_is_awaited", "_late",
-        "_move_at", "_on_welcome", "_pacer", "_receipts", "_received", "_resting", "_retrying", "_splitter",
-        "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "notes", "running",
-        "tasks", "wake_at", "welcome",
+        "_move_at", "_on_welcome", "_pacer", "_receipts", "_received", "_resting", "_retrying", "_seats",
+        "_splitter", "_told", "draining", "first_sent", "hangup", "hello", "hurried", "lingering", "notes",
+        "running", "tasks", "wake_at", "welcome",
     )  # fmt: skip
 
     def __init__(self, hello: wire.Hello, on_welcome: Callable[[wire.Welcome], None]) -> None:
         self.hello = hello
-        self.tasks: dict[bytes, Task] = {}  # running or unanswered, by job and origin: one seat a round
+        # Running or unanswered, by job and origin, and also by seat in a round that allows several.
+        self.tasks: dict[bytes, Task] = {}
+        self._seats: dict[bytes, int] = {}  # how many it has of each such round
         self.running = 0  # but for those that rest
         self._resting: set[Task] = set()  # until they run again, without a slot
         self.lingering = 0  # slots held by the code of tasks that have ended
@@ -146,6 +151,10 @@ class WorkerCore:
                 self._hurry(now)
         return started, ended
 
+    def task_of(self, ticket: bytes) -> Task | None:
+        """Its task of that seat, or else its only one of that round."""
+        return self.tasks.get(ticket[:8]) or self.tasks.get(ticket[:12])
+
     def finish(self, task: Task, result: Result, now: float) -> None:
         """Record a task's one result. It is ignored if the task was stopped."""
         if task.row or task.outcome:
@@ -210,8 +219,7 @@ class WorkerCore:
             return parting
         self._told = self._done
         done = self._done & 0xFFFF
-        stamp = wire.STAMP.pack(int(now * 1000) & 0xFFFF) if self.welcome.protocol >= TIMED_PROTOCOL else b""
-        data = _beat.pack(wire.RECEIVED.size + len(stamp), wire.BEAT, done, self._received & 0xFFFF) + stamp
+        data = _beat.pack(wire.RECEIVED.size, wire.BEAT, done, self._received & 0xFFFF)
         notes = self.notes if self.notes and self.welcome.notes else None
         if notes:
             data += notes.take_frames(done, now, is_last or (self.draining and not self.tasks))
@@ -243,26 +251,72 @@ class WorkerCore:
         self.drop(task, code)
         self.hand_back(task, now)
 
-    def hand_back(self, task: Task, now: float) -> None:
+    def hand_back(self, task: Task, now: float, never_began: bool = False) -> None:
         """The second half of `release`, after `drop`."""
-        self._controls.append(pack_row(task.ticket, wire.RELEASED, NO_WORD))
+        self._controls.append(wire.ROW.pack(task.ticket, wire.RELEASED, wire.DECLINED if never_began else 0))
         self._hurry(now)
 
-    def note(self, note: TaskNote, now: float) -> None:
-        """Even of a task that has ended."""
+    def note(
+        self,
+        note: TaskNote,
+        now: float,
+        confirmation: Confirmation[Any] | None = None,
+        is_stored: bool = False,
+    ) -> None:
+        """Even of a task that has ended. A state that `is_stored` waits for `end_upload`."""
         notes = self.notes = Notebook() if self.notes is None else self.notes
-        if note.state is not None:
-            notes.save(note.ticket, note.state, now)
-        if note.amounts:
-            notes.spend(note.ticket, note.amounts)
-        if note.amounts or self.draining or notes.is_due:
+        if is_stored:
+            notes.expect(note.ticket, confirmation)
+        elif note.state is not None:
+            notes.save(note.ticket, note.state, now, confirmation)
+        if note.amounts or (confirmation and note.state is None):
+            if confirmation and note.state is not None:
+                confirmation.parts += 1
+            notes.spend(note.ticket, note.amounts, confirmation)
+        if note.amounts and (task := self.task_of(note.ticket)):
+            task.has_spent = True
+        if note.state is None or note.amounts or note.number or self.draining or notes.is_due:
             self._hurry(now)
+        self._refuse_notes_unless_taken()
+
+    def end_upload(self, ticket: bytes, serial: int, outcome: bytes | Answer, now: float) -> None:
+        assert self.notes is not None
+        self.notes.end_upload(ticket, serial, outcome, now)
+        self._hurry(now)
+
+    def _refuse_notes_unless_taken(self) -> None:
+        if self.notes and self.welcome and not self.welcome.notes:
+            self.notes.give_up(Answer(f"the worker {NO_NOTES}"))
+
+    def may_run_again(self, task: Task, now: float) -> bool:
+        """After `rest`. One that has spent must first hear that it is counted, and that budget is left.
+
+        Each call that finds the budget gone asks again, since it may be raised.
+        """
+        if task.has_spent:
+            self._ask_for_permit(task, now)
+        if task.permit is None:
+            return True
+        if not task.permit.done():
+            return False
+        task.lacks_budget = task.permit.answer.has_budget is False
+        if task.lacks_budget:
+            self._ask_for_permit(task, now)
+            return False
+        task.permit = None
+        return True
+
+    def _ask_for_permit(self, task: Task, now: float) -> None:
+        task.has_spent, task.permit = False, Confirmation()
+        self.note(TaskNote(task.ticket), now, task.permit)
 
     def rest(self, task: Task, error: bytes, now: float) -> None:
         """Free the slot of a task that keeps its seat, and will run again. The shard is told of it."""
         self._resting.add(task)
         self.running -= 1
         self._done += 1
+        if task.has_spent:
+            self._ask_for_permit(task, now)
         if self.welcome and self.welcome.retrying:
             self._retrying.append(
                 (task.ticket, error, self.notes.last_save(task.ticket) if self.notes else 0)
@@ -301,8 +355,11 @@ class WorkerCore:
         return old
 
     def _take(self, count: int, payload: bytes, now: float, started: list[Task]) -> None:
-        encoded = payload[count * wire.TICKET_BYTES :]
-        offers = _shared_offers(encoded) if len(encoded) <= SHARED_OFFERS_BYTES else decode(_offers, encoded)
+        start = count * wire.TICKET_BYTES
+        if len(payload) - start <= SHARED_OFFERS_BYTES:
+            offers = _shared_offers(payload[start:])
+        else:
+            offers = decode(_offers, memoryview(payload)[start:])
         if len(offers) != count or self.welcome is None:
             raise errors.ProtocolError("tasks came before the Welcome, or do not match their tickets")
         tasks = self.tasks
@@ -313,9 +370,14 @@ class WorkerCore:
             ticket = payload[at : at + 22]
             at += 22
             key, task = ticket[:8], Task(ticket, offer, now + offer.start_ms / 1000)
-            if key in tasks or len(tasks) >= room or self._receipts.cover(task, now):
+            most, counted = offer.extra.seats if offer.extra else 1, self._receipts.count(task, now)
+            if most > 1:
+                key, counted = ticket[:12], counted + self._seats.get(key, 0)
+            if key in tasks or len(tasks) >= room or counted >= most:
                 self._decline(ticket, now)
             else:
+                if most > 1:
+                    self._seats[ticket[:8]] = self._seats.get(ticket[:8], 0) + 1
                 tasks[key] = task
                 started.append(task)
                 self.running += 1
@@ -325,7 +387,7 @@ class WorkerCore:
     def _decline(self, ticket: bytes, now: float) -> None:
         """Free the slot. The seat is given up too, unless it is the very one that this worker has."""
         self._done += 1
-        held = self.tasks.get(ticket[:8])
+        held = self.task_of(ticket)
         if held is None or held.ticket[8:12] != ticket[8:12]:
             self._controls.append(wire.ROW.pack(ticket, wire.RELEASED, wire.DECLINED))
         self._hurry(now)
@@ -336,11 +398,11 @@ class WorkerCore:
         tasks = self.tasks
         for key, seat, outcome in _outcomes(payload):
             task = tasks.get(key)
-            if task is None or task.ticket[8:12] != seat:
+            if (task is None or task.ticket[8:12] != seat) and (task := tasks.get(key + seat)) is None:
                 continue
             if task.row:
                 if outcome != _CANCELLED:
-                    del tasks[key]
+                    self._forget(task, key)
                     task.outcome = outcome
                     ended.append(task)
                     if outcome < FIRST_CODE:
@@ -353,10 +415,18 @@ class WorkerCore:
 
     def drop(self, task: Task, outcome: int) -> None:
         self.wake(task)
-        del self.tasks[task.ticket[:8]]
+        self._forget(task, task.ticket[:8])
         task.outcome = outcome
         self.running -= 1
         self._done += 1
+
+    def _forget(self, task: Task, round_: bytes) -> None:
+        if not self._seats or self.tasks.get(round_) is task:
+            del self.tasks[round_]
+            return
+        del self.tasks[task.ticket[:12]]
+        if left := self._seats.pop(round_) - 1:
+            self._seats[round_] = left
 
     def _obey(self, kind: int, payload: bytes, now: float) -> None:
         if kind == wire.WELCOME:
@@ -387,6 +457,7 @@ class WorkerCore:
         self.welcome = welcome
         if self.notes:
             self.notes.resend()
+            self._refuse_notes_unless_taken()
             self._hurry(now)
         if self.hello.identity:
             self._receipts.moved_at = now

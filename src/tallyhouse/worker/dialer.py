@@ -187,7 +187,7 @@ class Dialer:
             self._race_until = now + LONGEST_GRACE_S
         if self.dial.node in self._spares:  # its address may have passed to anyone, so it has no say
             return self._plan([], now)
-        if now >= self.hurry_at and self._failures < len(self._addresses):
+        if now >= self.hurry_at and self._failures < len(self.addresses):
             if self.dial.node != RELAY:
                 self._blame_node(why)
             return self._plan([], now)
@@ -209,7 +209,7 @@ class Dialer:
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
         if self.dial.node != RELAY and self._may_be_balanced and _is_refusal(why):
             return self._plan([], now + self._random.uniform(0, MOVE_PAUSE_S))
-        if self.dial.node != RELAY and not was_welcomed and self._failures < len(self._addresses):
+        if self.dial.node != RELAY and not was_welcomed and self._failures < len(self.addresses):
             return self._plan([], now)  # a crowd has been spread out already, and some node is untried
         if now >= self._spare_at and (spares := [name for name in self._spares if name in self.profile]):
             return self._dial_spare(spares[0], now)
@@ -218,6 +218,11 @@ class Dialer:
         if self.dial.node != RELAY and now > self._failing_since + LONG_OUTAGE_S:
             pause_s = self._longest_pause_s * self._random.uniform(0.8, 1)
         return self._plan([], now + pause_s if was_welcomed else max(now, self.dial.at + pause_s))
+
+    def forget_refusals(self) -> None:
+        """They were of a token that is no longer in use."""
+        self._refusers: set[str] = set()
+        self._refusals = 0
 
     def is_refused(self, node: str, why: TallyhouseError) -> bool:
         """Note why a dial to this node failed. Returns whether that makes most nodes' refusals final."""
@@ -228,14 +233,14 @@ class Dialer:
         if not _is_refusal(why) or node in self._spares:
             return False
         self._refusers.add(node)
-        return 2 * len(self._refusers) > len(self._addresses)
+        return 2 * len(self._refusers) > len(self.addresses)
 
     @property
     def _may_be_balanced(self) -> bool:
         return bool(self.balancer) if self._nodes else len(self.profile) == 1
 
     @property
-    def _addresses(self) -> dict[str, str]:
+    def addresses(self) -> dict[str, str]:
         if self.balancer:
             return dict.fromkeys(self._nodes, self.balancer)
         addresses = {**self.profile, **self._nodes, **still_listed(self.profile, self._former)}
@@ -244,7 +249,7 @@ class Dialer:
     @property
     def _bad_nodes(self) -> int:
         """How many may be frozen while the cluster serves."""
-        return min(MOST_BAD_NODES, max(1, (len(self._addresses) - 1) // 2))
+        return min(MOST_BAD_NODES, max(1, (len(self.addresses) - 1) // 2))
 
     @property
     def _longest_pause_s(self) -> float:
@@ -254,8 +259,8 @@ class Dialer:
         return min(room_s / (self._bad_nodes + 1), room_s - waits_s)
 
     def _blame_node(self, why: TallyhouseError) -> None:
-        node, count = self.dial.node, len(self._addresses)
-        self._tried = [*(name for name in self._tried if name != node and name in self._addresses), node]
+        node, count = self.dial.node, len(self.addresses)
+        self._tried = [*(name for name in self._tried if name != node and name in self.addresses), node]
         if self.is_refused(node, why):
             raise why
         self._failures += 1
@@ -294,12 +299,11 @@ class Dialer:
     def _forgive(self) -> None:
         self._failures, self._spare_at, self._failing_since = 0, inf, inf
         self._patience_s, self._await_relay_until, self._race_until = FIRST_PATIENCE_S, -inf, -inf
-        self._refusers: set[str] = set()
-        self._refusals = 0
+        self.forget_refusals()
 
     def _plan(self, wanted: list[str], at: float) -> Dial:
         """A node that has never failed, at random, which spreads a fleet evenly. Then the longest untried."""
-        nodes = self._addresses
+        nodes = self.addresses
         usual = nodes.keys() - {self.avoid} or set(nodes)
         names = [name for name in wanted if name in nodes] or sorted(usual.difference(self._tried))
         node = self._random.choice(names) if names else next(name for name in self._tried if name in usual)

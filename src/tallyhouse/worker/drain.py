@@ -127,7 +127,8 @@ class Drain:
         parting, self._parting = self._parting, []
         for task in parting:
             if is_ready(task):
-                self._core.hand_back(task, monotonic())
+                never_began = task.began == inf and not self._slots.is_running(task)
+                self._core.hand_back(task, monotonic(), never_began)
             else:
                 self._parting.append(task)
         self._changed()

@@ -12,17 +12,18 @@ T = TypeVar("T")
 
 
 class Errands:
-    """Calls made in order on one thread.
+    """Calls begun in order, on one thread or on as many as they need up to `most_threads`.
 
     It is no ThreadPoolExecutor, which would refuse work once the program's main thread has ended, and would
     hold up the exit for a call that hangs.
     """
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, most_threads: int = 1) -> None:
+        self._name, self._most_threads = name, most_threads
         self._calls: deque[tuple[Future[Any], Callable[[], object]]] = deque()
         self._changed = threading.Condition()
-        self._thread: threading.Thread | None = None
+        self._threads: list[threading.Thread] = []
+        self._idle = 0
         self._is_closed = False
 
     def __len__(self) -> int:
@@ -33,33 +34,36 @@ class Errands:
         with self._changed:
             self._calls.append((result, partial(function, *args)))
             self._changed.notify()
-            if self._thread:
+            if len(self._threads) == self._most_threads or len(self._calls) <= self._idle:
                 return result
-            self._thread = thread = threading.Thread(target=self._main, name=self._name, daemon=True)
+            self._threads.append(thread := threading.Thread(target=self._main, name=self._name, daemon=True))
         try:
             thread.start()
         except RuntimeError:  # the container allows no more threads, and late is better than never
-            self._thread = None
-            while self._calls:
+            self._threads.remove(thread)
+            while self._calls and not self._threads:
                 _call(*self._calls.popleft())
         return result
 
     def close(self, wait_s: float) -> None:
         with self._changed:
-            self._is_closed, thread = True, self._thread
-            self._changed.notify()
-        if thread:
+            self._is_closed, threads = True, list(self._threads)
+            self._changed.notify_all()
+        for thread in threads:
             with suppress(RuntimeError):  # it has yet to start
                 thread.join(wait_s)
 
     def _main(self) -> None:
         while True:
             with self._changed:
+                self._idle += 1
                 self._changed.wait_for(lambda: self._calls or self._is_closed)
+                self._idle -= 1
                 if not self._calls:
                     return
                 call = self._calls.popleft()
             _call(*call)
+            del call  # which may hold a large file
 
 
 def _call(result: Future[Any], function: Callable[[], object]) -> None:

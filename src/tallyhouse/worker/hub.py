@@ -25,6 +25,7 @@ from tallyhouse.worker.task import Task
 
 TICK_S = 0.5
 STALL_S = 1.0
+TRANSFERS = 16  # to and from the store, at once
 UNWRITTEN_LOGS = 1000  # past which more are dropped
 
 T = TypeVar("T")
@@ -89,6 +90,7 @@ class Hub:
         self.members: set[Member] = set()  # touched on the hub's thread only
         self.on_app_loop: set[Task] = set()  # the tasks of async handlers, started or about to be
         self.errands = Errands("tallyhouse-errands")
+        self.transfers = Errands("tallyhouse-transfers", TRANSFERS)
         self._logs = Errands("tallyhouse-log")
         self._app_thread = threading.get_ident()
         self._users = 0
@@ -116,6 +118,7 @@ class Hub:
                 hub.io.post(hub._closing.set)
                 hub._thread.join(STALL_S)
                 hub.errands.close(TICK_S)
+                hub.transfers.close(0)
                 hub._logs.close(TICK_S)
 
     def log(self, level: int, message: str, *args: object) -> None:

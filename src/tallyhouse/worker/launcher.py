@@ -1,11 +1,10 @@
 """A fresh interpreter that starts all of one handler's processes, and ends them. It runs none of the program.
 
-It imports the library once and forks, so a new process costs milliseconds and shares those pages. Whatever
-its children leave behind becomes its child, and is waited for. `launcher_link` is the worker's side.
+It outlives a worker that is killed, to end them. Whatever they leave behind becomes its child, and is waited
+for. `launcher_link` is the worker's side.
 """
 
 import ctypes
-import gc
 import os
 import pickle
 import select
@@ -30,7 +29,7 @@ class Ends(NamedTuple):
 
     reads: int  # tasks
     writes: int  # results
-    logs: int
+    logs: int  # a command's pipe for its stderr, or the list of files that isolated processes keep open
     drained: int  # a pipe that ends when the worker is told to stop
 
 
@@ -38,7 +37,7 @@ Main = Callable[[Ends], None]
 
 
 def main(descriptor: int) -> None:
-    """It returns in each child too, which then exits as any interpreter does."""
+    """Each child goes on to execute another program."""
     os.setsid()  # so that neither a signal to the worker's group nor its terminal stops it
     for held in HELD_SIGNALS:
         signal.signal(held, signal.signal(held, signal.SIG_IGN))  # which drops one that has come
@@ -52,13 +51,9 @@ def main(descriptor: int) -> None:
     try:
         parcel, *shared = _receive(link)[2]
         with open(parcel, "rb") as file:
-            buffers = [bytearray(size) for size in pickle.load(file)]
-            for buffer in buffers:
-                file.readinto(buffer)
-            child_main: Main = pickle.load(file, buffers=buffers)
+            child_main: Main = pickle.load(file)
     except (ConnectionError, EOFError):  # the worker has gone
         return
-    gc.freeze()  # so that the children go on sharing these pages
     child_main(Ends(*_Launcher(link).serve(), *shared))
 
 

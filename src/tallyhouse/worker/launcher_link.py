@@ -11,7 +11,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from io import FileIO
+from io import BufferedWriter, FileIO
 from itertools import count
 from time import monotonic
 from typing import Any
@@ -45,9 +45,9 @@ class LauncherLink:
         with theirs, drained, parcel:
             ends = [parcel.fileno(), logs, drained.fileno()]
             socket.send_fds(ours, [MESSAGE.pack(launcher.START, 0, 0)], ends)
-            self._pid = start_interpreter(launcher.__name__, theirs.fileno(), ours.fileno())
-        with sending, suppress(BrokenPipeError):  # `_read` will see that it has died
-            _send(main, sending)
+            self._pid = _start_launcher(theirs.fileno(), ours.fileno())
+        with suppress(BrokenPipeError), BufferedWriter(sending) as file:  # `_read` will see that it has died
+            pickle.dump(main, file)
 
     def drain(self) -> None:
         """Tells every child, and those to come."""
@@ -72,7 +72,7 @@ class LauncherLink:
     async def close(self) -> None:
         self.drain()
         self._hang_up()
-        waiter = threading.Thread(target=wait_for, args=[self._pid], name="tallyhouse-launcher", daemon=True)
+        waiter = threading.Thread(target=_wait_for, args=[self._pid], name="tallyhouse-launcher", daemon=True)
         with suppress(RuntimeError):
             waiter.start()
         give_up_at = monotonic() + _EXIT_S
@@ -129,10 +129,10 @@ def _pipe() -> tuple[FileIO, FileIO]:
     return private(FileIO(reads, "r")), private(FileIO(writes, "w"))
 
 
-def start_interpreter(module: str, link: int, as_number: int) -> int:
-    """It calls that module's `main`, with this one's options, search path and output.
+def _start_launcher(link: int, as_number: int) -> int:
+    """With this interpreter's options, search path and output.
 
-    The program's other descriptors are useless there. So a number that a handler has kept is no other file's.
+    The program's other descriptors are useless there. So a number that a program names is no other file's.
     """
     flush_output()
     copies: list[tuple[Any, ...]] = []
@@ -140,6 +140,8 @@ def start_interpreter(module: str, link: int, as_number: int) -> int:
         with suppress(OSError, ValueError, AttributeError):  # it is no file
             copies.append((os.POSIX_SPAWN_DUP2, stream.fileno(), number))
     copies.append((os.POSIX_SPAWN_DUP2, link, as_number))  # a copy, unlike the original, outlasts the exec
+    if 0 not in open_descriptors() or not os.get_inheritable(0):  # the program has closed its input
+        copies.append((os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_WRONLY, 0))
     for number in open_descriptors() - {0, 1, 2, as_number}:
         copies.append((os.POSIX_SPAWN_OPEN, number, os.devnull, os.O_PATH, 0))
     options = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]
@@ -148,23 +150,13 @@ def start_interpreter(module: str, link: int, as_number: int) -> int:
         sys.executable,
         *options,
         "-c",
-        _BOOT.format(module),
+        _BOOT.format(launcher.__name__),
         str(as_number),
         *map(str, sys.path),
     ]
     return posix.posix_spawn(argv[0], argv, os.environ, file_actions=copies, setsigmask=launcher.HELD_SIGNALS)
 
 
-def _send(main: Main, pipe: FileIO) -> None:
-    """Arrays go apart from the rest, so that no process need copy them."""
-    buffers: list[pickle.PickleBuffer] = []
-    data = pickle.dumps(main, 5, buffer_callback=buffers.append)
-    arrays = [buffer.raw() for buffer in buffers]
-    for left in memoryview(pickle.dumps(list(map(len, arrays)))), *arrays, memoryview(data):
-        while left:
-            left = left[pipe.write(left) :]
-
-
-def wait_for(pid: int) -> None:
+def _wait_for(pid: int) -> None:
     with suppress(ChildProcessError):
         posix.waitpid(pid, 0)

@@ -6,6 +6,8 @@ A note may arrive any number of times, and by any connection:
   task may save as often as it likes.
 - Spend is sent as the totals of an account: see accounts.py.
 
+So the answer to a note also settles the confirmations of all that it replaced.
+
 Results travel behind saves, so only a **window** of those is on its way: what the cluster has lately been
 confirming in a moment. A save with no answer may still be on a slow link, where a copy would only add to the
 queue. So it is sent again once a **probe** that followed it has been answered, which a gateway does at once.
@@ -17,6 +19,7 @@ import itertools
 from collections import deque
 from dataclasses import dataclass
 from math import inf
+from typing import Any
 
 import msgspec
 
@@ -25,6 +28,7 @@ from tallyhouse.model.notes import Amounts
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.worker.accounts import RESEND_S, Accounts
+from tallyhouse.worker.confirmations import Answer, Awaited, Confirmation
 from tallyhouse.worker.results import NO_WORD, pack_row
 
 WINDOW_BYTES = 256 << 10, 4 * limits.MIB  # the least and the most
@@ -58,7 +62,8 @@ class Notebook:
         self._serials = itertools.count(1)
         self._accounts = Accounts(self._serials, self.refusals.append)
         self._owed: dict[bytes, range] = {}  # by ticket, the span of its saves' serials that has no answer
-        self._unsent: dict[bytes, _Page] = {}  # by ticket
+        self._awaited: dict[bytes, Awaited] = {}  # by ticket
+        self._unsent: dict[bytes, _Page] = {}  # likewise
         self._sent: dict[int, _Page] = {}  # by serial, the earliest first
         self._confirmed: deque[tuple[float, int]] = deque()  # when, and how many bytes
         self._probed_at = -inf  # when the last probe left that is no longer awaited
@@ -84,15 +89,58 @@ class Notebook:
         """For how long a save has been waiting for room in the window."""
         return now - next(iter(self._unsent.values())).at if self._unsent and self.is_held_back else 0.0
 
-    def save(self, ticket: bytes, state: bytes, now: float) -> None:
+    def save(
+        self, ticket: bytes, state: bytes, now: float, confirmation: Confirmation[Any] | None = None
+    ) -> None:
+        self._add_page(ticket, self.expect(ticket, confirmation), state, now)
+
+    def expect(self, ticket: bytes, confirmation: Confirmation[Any] | None) -> int:
+        """Take a save's place in the order, while its state is being uploaded."""
         serial = next(self._serials)
+        if confirmation:
+            self._awaited.setdefault(ticket, Awaited()).add(serial, confirmation)
         self._owed[ticket] = range(self._owed[ticket].start if ticket in self._owed else serial, serial + 1)
+        return serial
+
+    def end_upload(self, ticket: bytes, serial: int, outcome: bytes | Answer, now: float) -> None:
+        """With its state, or else a refusal. A later save that has gone ahead answers for it."""
+        pages = [
+            page
+            for page in (*self._sent.values(), self._unsent.get(ticket))
+            if page and page.ticket == ticket
+        ]
+        if not self.has_save(ticket, up_to=serial) or any(page.note.serial > serial for page in pages):
+            return
+        if isinstance(outcome, bytes):
+            self._add_page(ticket, serial, outcome, now)
+            return
+        self.refusals.append(outcome.refusal)
+        self._unsent.pop(ticket, None)
+        for page in pages:
+            self._sent.pop(page.note.serial, None)
+        if awaited := self._awaited.get(ticket):
+            awaited.settle(serial, outcome)
+        self._clear(ticket, serial)
+
+    def _clear(self, ticket: bytes, up_to: int) -> None:
+        if rest := range(up_to + 1, self._owed.pop(ticket).stop):
+            self._owed[ticket] = rest
+        else:
+            self._awaited.pop(ticket, None)
+
+    def _add_page(self, ticket: bytes, serial: int, state: bytes, now: float) -> None:
         since = self._unsent[ticket].at if ticket in self._unsent else now
         self._unsent[ticket] = _Page(ticket, wire.Note(serial, save=state), since)
         self._new_bytes += len(state) if since == now else 0
 
-    def spend(self, ticket: bytes, amounts: Amounts) -> None:
-        self._accounts.spend(ticket, amounts)
+    def spend(self, ticket: bytes, amounts: Amounts, confirmation: Confirmation[Any] | None = None) -> None:
+        self._accounts.spend(ticket, amounts, confirmation)
+
+    def give_up(self, answer: Answer) -> None:
+        """Settle every confirmation so. The notes themselves are kept."""
+        self._accounts.give_up(answer)
+        while self._awaited:
+            self._awaited.popitem()[1].settle(inf, answer)
 
     def resend(self) -> None:
         """For a new connection, or a relay's new link."""
@@ -101,18 +149,20 @@ class Notebook:
         self._probed_at = self._probes[-1][1] if self._probes else -inf
         self._accounts.resend()
 
-    def confirm(self, answers: list[tuple[int, str]], now: float) -> None:
-        refusals = dict(answers)
-        probed_at = max((at for serial, at in self._probes if serial in refusals), default=-inf)
+    def confirm(self, noted: list[wire.Noted], now: float) -> None:
+        answers = {each.serial: each for each in noted}
+        probed_at = max((at for serial, at in self._probes if serial in answers), default=-inf)
         for serial, _ in self._probes:
-            refusals.pop(serial, None)
-        self.refusals += filter(None, refusals.values())
-        self._accounts.confirm(refusals.keys(), now)
-        pages = [self._sent.pop(serial) for serial in sorted(refusals) if serial in self._sent]
+            answers.pop(serial, None)
+        self.refusals += [each.refusal for each in answers.values() if each.refusal]
+        self._accounts.confirm(answers, now)
+        pages = [self._sent.pop(serial) for serial in sorted(answers) if serial in self._sent]
+        for page in pages:
+            if awaited := self._awaited.get(page.ticket):
+                awaited.settle(page.note.serial, Answer(answers[page.note.serial].refusal))
         latest = {page.ticket: page.note.serial for page in pages}
         for ticket, serial in latest.items():
-            if rest := range(serial + 1, self._owed.pop(ticket).stop):
-                self._owed[ticket] = rest
+            self._clear(ticket, serial)
         self._sent = {n: page for n, page in self._sent.items() if n > latest.get(page.ticket, 0)}
         self._probed_at = max(self._probed_at, probed_at)
         arrived = list(itertools.takewhile(lambda page: page.at <= probed_at, self._sent.values()))

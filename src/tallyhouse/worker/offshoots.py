@@ -10,6 +10,7 @@ import asyncio
 import signal
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -33,10 +34,14 @@ class ThreadCalls(dict[Future[None], Awaiters]):
     """One handler's. Each is here until its thread returns."""
 
     has_failed = False  # a call or a task of the handler's, at which `gather` stops waiting for the rest
-    returning: asyncio.Task[Any] | None = None  # the handler's own task, from its last step on
+    _returning: weakref.ref[asyncio.Task[Any]] | None = None
+
+    def note_last_step(self, task: asyncio.Task[Any] | None) -> None:
+        """Of the handler's task. Its context holds this record, so a strong reference would be a cycle."""
+        self._returning = weakref.ref(task) if task else None
 
     def goes_on(self, task: asyncio.Task[Any]) -> bool:
-        return not task.done() and task is not self.returning
+        return not task.done() and not (self._returning and task is self._returning())
 
 
 @dataclass

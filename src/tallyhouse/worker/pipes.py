@@ -45,6 +45,15 @@ class Pipes:
         self._unsent, self._sent_bytes = memoryview(bytes(self._unsent) + request), 0
         self._write()
 
+    def tell(self, news: bytes) -> None:
+        """Like `send`, but what follows a request does not make that seem unread."""
+        self._unsent = memoryview(bytes(self._unsent) + news)
+        self._write()
+
+    @property
+    def is_input_ended(self) -> bool:
+        return self._requests.closed
+
     def is_unread(self) -> bool:
         """Whether the child has read none of the last request."""
         waiting = fcntl.ioctl(self._requests, termios.FIONREAD, bytes(4))

@@ -15,8 +15,10 @@ import signal
 import socket
 import sys
 import threading
+import time
 import traceback
 import weakref
+from _queue import SimpleQueue  # a signal handler may use it, and gevent leaves it alone
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -35,8 +37,8 @@ log = logging.getLogger("tallyhouse.worker")
 libc = ctypes.CDLL(None)
 
 _private: weakref.WeakValueDictionary[int, socket.socket | FileIO] = weakref.WeakValueDictionary()
-_is_loading = False
 _listeners: dict[Callable[[], None], float] = {}  # with the grace of each
+_sigterms: "SimpleQueue[dict[Callable[[], None], float]] | None" = None  # to the thread that ends the grace
 _CLOSING = {
     close.__code__
     for close in (asyncio.Runner.close, ThreadPoolExecutor.shutdown, ProcessPoolExecutor.shutdown)
@@ -66,19 +68,8 @@ def make_room_for_files(count: int) -> None:
     """Raise the soft limit only if they need it, since `select` fails on a descriptor past the usual one."""
     limit, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError, OSError):  # off Linux, the limit stays
-        if 0 <= limit < len(os.listdir(DESCRIPTORS)) + count + SPARE_FILES:
+        if limit != most and limit < len(os.listdir(DESCRIPTORS)) + count + SPARE_FILES:
             resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-
-
-@contextmanager
-def no_serving() -> Iterator[None]:
-    """While an isolated process imports the program's modules."""
-    global _is_loading
-    _is_loading = True
-    try:
-        yield
-    finally:
-        _is_loading = False
 
 
 def is_imported_by_child() -> bool:
@@ -86,11 +77,6 @@ def is_imported_by_child() -> bool:
 
     That child has other work, and must not become a worker. `multiprocessing` guards itself by the same flag.
     """
-    if _is_loading:
-        raise Invalid(
-            "each isolated process imports the handler's modules, and one of them starts a worker. "
-            'Call run() or serve() from a function, or under `if __name__ == "__main__":`'
-        )
     if importing := getattr(multiprocessing.current_process(), "_inheriting", False):
         log.warning(
             "a child process is running the worker's script again, and will not serve; put run() or serve(), "
@@ -110,11 +96,20 @@ def on_sigterm(listener: Callable[[], None], grace_s: float) -> Iterator[None]:
     """Call `listener` at SIGTERM, unless the program handles that signal itself.
 
     This is a plain handler and not the event loop's, so it runs even while that loop is blocked.
+    A worker's first threads start here, so this is where it refuses those of gevent.
     """
+    if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_module_patched("threading"):
+        raise Invalid(
+            "a worker needs real threads for its heartbeats, and gevent has replaced them; "
+            "use monkey.patch_all(thread=False, queue=False)"
+        )
     ours = signal.getsignal(signal.SIGTERM) in (signal.SIG_DFL, _tell_listeners)
     if not ours or threading.current_thread() is not threading.main_thread() or listener in _listeners:
         yield
         return
+    global _sigterms
+    if _sigterms is None:
+        _sigterms = _keep_time()
     _listeners[listener] = grace_s
     signal.signal(signal.SIGTERM, _tell_listeners)
     try:
@@ -123,6 +118,9 @@ def on_sigterm(listener: Callable[[], None], grace_s: float) -> Iterator[None]:
         _listeners.pop(listener, None)  # a fork clears them
         if not _listeners:
             _restore_sigterm()
+            sigterms, _sigterms = _sigterms, None
+            if sigterms:
+                sigterms.put({})
 
 
 def ignore_sigterm() -> None:
@@ -131,23 +129,41 @@ def ignore_sigterm() -> None:
 
 
 def _tell_listeners(*_: object) -> None:
-    if not _listeners:
+    if not (_listeners and _sigterms):
         return
-    told = list(_listeners)
+    _sigterms.put(told := dict(_listeners))
     for listener in told:
         listener()
-    last_resort = threading.Timer(max(LEAST_GRACE_S, *_listeners.values()), _end_of_grace, [told])
-    last_resort.daemon = True
-    last_resort.start()
 
 
-def _end_of_grace(told: list[Callable[[], None]]) -> None:
+def _keep_time() -> "SimpleQueue[dict[Callable[[], None], float]]":
+    """Returns where to put those that a SIGTERM has told, and at last none.
+
+    Its threads start now, since by then the handlers may have all that the container allows.
+    """
+    sigterms, is_stuck = SimpleQueue[dict[Callable[[], None], float]](), SimpleQueue[bool]()
+
+    def end_each_grace() -> None:
+        while told := sigterms.get():
+            time.sleep(max(LEAST_GRACE_S, *told.values()))
+            _end_of_grace(list(told), is_stuck)
+        is_stuck.put(False)
+
+    def stop_hard() -> None:
+        if is_stuck.get():
+            time.sleep(LEAST_GRACE_S)
+            os._exit(0)
+
+    for main in end_each_grace, stop_hard:
+        threading.Thread(target=main, name="tallyhouse-grace", daemon=True).start()
+    return sigterms
+
+
+def _end_of_grace(told: list[Callable[[], None]], is_stuck: "SimpleQueue[bool]") -> None:
     if not any(listener in _listeners for listener in told) and not _only_waits_to_exit():
         log.warning("the workers drained at SIGTERM, but the program goes on; end it when they return")
         return
-    hard_stop = threading.Timer(LEAST_GRACE_S, os._exit, [0])  # what is stuck may hold the output's lock
-    with suppress(RuntimeError):
-        hard_stop.start()
+    is_stuck.put(True)  # what is stuck may hold the output's lock
     try:
         log.warning("code is still stuck at the end of the grace; exiting without it")
         for child in multiprocessing.active_children():
@@ -172,6 +188,8 @@ def _restore_sigterm() -> None:
 
 def _disown() -> None:
     """In a forked child. Descriptors are blanked, not closed, so that their numbers are not used again."""
+    global _sigterms
+    _sigterms = None
     if _listeners:
         _listeners.clear()
         signal.set_wakeup_fd(-1)

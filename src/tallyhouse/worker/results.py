@@ -9,10 +9,12 @@ from contextlib import suppress
 import msgspec
 
 from tallyhouse import limits, values
+from tallyhouse.transfers.store import StoreDown
 from tallyhouse.wire import worker as wire
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import ROW_BYTES
 from tallyhouse.worker.redaction import holds_known, redact, safe_to_refuse
+from tallyhouse.worker.stored import encode_result
 from tallyhouse.worker.task import Abstain, Retry, Task
 
 Result = tuple[int, bytes, bytes | None]  # a row's kind, its word, and its blob
@@ -30,15 +32,30 @@ _SECONDS = struct.Struct("<d")
 _pack = msgspec.msgpack.Encoder().encode
 
 
-def of_value(value: object) -> Result:
-    """What a handler returned. A value that cannot be sent becomes an error that says why."""
+class OversizeResult(ValueError):
+    """A result is too large even to read or encode. The text goes on from "the result is"."""
+
+
+def of_value(value: object, has_store: bool = False) -> Result:
+    """What a handler returned. A value that cannot be sent becomes an error that says why.
+
+    A shard reads that text: see `wire.OVERSIZE_TEXTS`.
+    """
     try:
-        kind, word, blob = values.split(value)
-        if blob is not None:
-            limits.check_size("the result", len(blob), limits.VALUE_BYTES)
+        kind, word, blob = values.split(value, encode_result if has_store else values.encode)
+        if blob is not None and len(blob) > limits.VALUE_BYTES:
+            if not has_store:
+                raise limits.needs_store("the result", len(blob), limits.VALUE_BYTES)
+            limits.check_size("the result", len(blob), limits.VALUE_BYTES, "bytes besides its stored parts")
         return kind, word, blob and safe_to_refuse(blob)
+    except MemoryError:
+        return of_oversize(OversizeResult("too large to encode in this worker's memory"))
     except BaseException as error:  # encoding runs the methods of a user's subclasses
         return of_text(wire.ERROR, _summary(error))
+
+
+def of_oversize(error: OversizeResult) -> Result:
+    return of_text(wire.ERROR, f"{wire.OVERSIZE.decode()}{error}")
 
 
 def of_exception(error: BaseException) -> Result:
@@ -46,10 +63,10 @@ def of_exception(error: BaseException) -> Result:
     text = _traceback(error)
     with suppress(BaseException):  # a reason that cannot be shown, or a wait that is none, is an error
         causes = list(_leaves(error))
-        if all(isinstance(cause, Abstain | Retry) for cause in causes):
+        if all(isinstance(cause, Abstain | Retry | StoreDown) for cause in causes):
             if reasons := [str(cause) for cause in causes if isinstance(cause, Abstain)]:
                 return of_text(wire.ABSTAINED, reasons[0])
-            after_s = max(float(cause.after) for cause in causes if isinstance(cause, Retry))
+            after_s = max(float(cause.after) for cause in causes if isinstance(cause, Retry | StoreDown))
             if 0 <= after_s < math.inf:
                 return of_retry(after_s, text)
     return of_text(wire.ERROR, text)

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from _queue import SimpleQueue  # gevent replaces that of `queue` with one that cannot wake another thread
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextvars import ContextVar
 from functools import partial
@@ -77,7 +77,7 @@ class Coroutines:
         current_task.set(task)
         task.begin()
         result = task.returned = await call_async(self._handler, task)
-        calls.returning = asyncio.current_task()
+        calls.note_last_step(asyncio.current_task())
         if task in self._running:  # an eager one may end before `_spawn` has it
             self._finish(task, finish, calls, result)
         return result
@@ -113,7 +113,8 @@ class Threads:
     def __init__(self, hub: Hub, handler: Handler) -> None:
         self._hub = hub
         self._handler = handler
-        self._queue: SimpleQueue[tuple[Task, Finish] | None] = SimpleQueue()
+        self._queue: SimpleQueue[Task | None] = SimpleQueue()
+        self._queued: dict[Task, Finish] = {}  # whoever pops one has it: a thread, or `stop`
         self._threads: set[threading.Thread] = set()  # started or about to be
         self._busy: set[Task] = set()  # queued or on a thread
         self._awaited: dict[Task, asyncio.Task[Any]] = {}  # touched on the program's loop only
@@ -124,13 +125,22 @@ class Threads:
 
     def start(self, task: Task, finish: Finish) -> None:
         self._busy.add(task)
+        self._queued[task] = finish
         if len(self._busy) > len(self._threads):
             self._hub.errands.submit(self._start_thread, self._new_thread())
-        self._queue.put((task, finish))
+        self._queue.put(task)
 
     def stop(self, task: Task) -> None:
         """A thread runs on, and its result is dropped. A coroutine that it has returned is cancelled."""
-        self._hub.app.post(self._cancel, task)
+        if finish := self._queued.pop(task, None):
+            self._busy.remove(task)
+            self._hub.io.post(finish, task, INTERRUPTED)
+        else:
+            self._hub.app.post(self._cancel, task)
+
+    def is_queued(self, task: Task) -> bool:
+        """Whether it has a slot, and waits for a thread."""
+        return task in self._queued
 
     def drain(self) -> None:
         """Its tasks see that for themselves."""
@@ -155,8 +165,9 @@ class Threads:
         turns.fit()
 
     def _main(self) -> None:
-        while item := self._queue.get():
-            task, finish = item
+        while task := self._queue.get():
+            if not (finish := self._queued.pop(task, None)):
+                continue
             calls = ThreadCalls()
             if task.cancelled:
                 result = INTERRUPTED
@@ -182,7 +193,7 @@ class Threads:
                 result = await handling
             finally:
                 del self._awaited[task]
-            calls.returning = asyncio.current_task()
+            calls.note_last_step(asyncio.current_task())
             returned.set_result(result)
             return result
 
@@ -200,16 +211,18 @@ class Threads:
 
 def _finish_after(hub: Hub, calls: ThreadCalls, task: Task, finish: Finish, result: Result) -> None:
     """The result goes now, and the slot once the handler's calls on other threads have returned."""
-
-    def follow(running: list[Future[None]]) -> None:
-        if running:
-            running[0].add_done_callback(lambda _: hub.io.post(hub.io.loop.call_later, NEXT_CALL_S, look))
-        else:
-            hub.io.post(finish, task, result)
-
-    def look() -> None:
-        follow(left_running(calls))
-
     if running := left_running(calls) if calls else []:
         hub.io.post(finish, task, result, False)
-    follow(running)
+    _follow(hub, calls, running, partial(finish, task, result))
+
+
+def _follow(hub: Hub, calls: ThreadCalls, running: list[Future[None]], stopped: Callable[[], None]) -> None:
+    """No closure here may refer to itself: such a cycle would keep each task until the collector ran."""
+    if not running:
+        hub.io.post(stopped)
+        return
+
+    def look() -> None:
+        _follow(hub, calls, left_running(calls), stopped)
+
+    running[0].add_done_callback(lambda _: hub.io.post(hub.io.loop.call_later, NEXT_CALL_S, look))

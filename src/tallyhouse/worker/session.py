@@ -10,22 +10,29 @@ from functools import partial
 from math import inf
 from random import Random
 from time import monotonic
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from msgspec.msgpack import encode
 
 from tallyhouse.config.profile import ProfileSource, load_profile
-from tallyhouse.errors import TallyhouseError, Unavailable
+from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
 from tallyhouse.timers import BEAT_S, MOST_PAUSE_S, MOST_RESENDS
+from tallyhouse.wire.objects import has_references
 from tallyhouse.wire.transport.tcp import tcp_info
 from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
+from tallyhouse.worker.carrier import Carrier, Saves
+from tallyhouse.worker.confirmations import LEFT, Confirmation
 from tallyhouse.worker.connecting import Connector
-from tallyhouse.worker.core import WorkerCore
+from tallyhouse.worker.core import NO_NOTES, WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome, untrusted
 from tallyhouse.worker.drain import Drain
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.race import race
+from tallyhouse.worker.redaction import add_secret
 from tallyhouse.worker.slots import Runners, Slots
+from tallyhouse.worker.stored import Credentials
 from tallyhouse.worker.task import LocalHost, Task, TaskNote
 
 BEHIND_S = 1.0  # for which saves may wait for their turns without a warning
@@ -73,7 +80,8 @@ class Session:
         self._dialer = Dialer(self._profile.nodes, Random(), monotonic(), relay)
         self._connector = Connector(self._loop, self._dialer)
         self._core = WorkerCore(hello, self._welcomed)
-        self._slots = Slots(self._loop, self._core, runners, host, self._follow, self._complain)
+        self._slots = Slots(self._loop, self._core, runners, Carrier(hub), host, self._follow, self._complain)
+        self._saves = Saves(hub, self._core, host, self._tell_and_follow)
         self._transport: asyncio.Transport | None = None
         self._left_open: asyncio.Transport | None = None  # see `_move`
         self._tray: Tray | None = None
@@ -105,6 +113,8 @@ class Session:
                 self._left_open.abort()
             self._hub.members.discard(self)
             self._host.listener = None
+            if self._core.notes is not None:
+                self._core.notes.give_up(LEFT)
 
     def drain(self, work_s: float, most_s: float) -> None:
         """Tasks may run on for `work_s`, and clean up until `most_s` from now."""
@@ -156,12 +166,20 @@ class Session:
             self._left_open, self._transport, self._core.hangup = transport, None, Moved([])
             self._connection.closed.set()
 
-    def _take_note(self, note: TaskNote) -> None:
-        self._core.note(note, monotonic())
+    def _take_note(self, note: TaskNote, confirmation: Confirmation[Any] | None) -> None:
+        if confirmation and self not in self._hub.members:
+            confirmation.settle(LEFT)
+        is_stored = note.state is not None and has_references(note.state)
+        self._core.note(note, monotonic(), confirmation, is_stored)
+        if is_stored and note.state and self._core.notes:
+            self._saves.add(note.ticket, self._core.notes.last_save(note.ticket), note.state)
         if self._core.welcome and not self._core.welcome.notes:
-            self._complain("notes", "cannot save state or count spend until its node and relay are upgraded")
+            self._complain("notes", NO_NOTES)
         elif self._core.welcome and self._core.notes and self._core.notes.behind_s(monotonic()) > BEHIND_S:
             self._complain("saves", "has saves that are over a second behind; save less, or less often")
+        self._tell_and_follow()
+
+    def _tell_and_follow(self) -> None:
         self._tell_refusals()
         self._follow()
 
@@ -183,6 +201,8 @@ class Session:
             if not isinstance(why, Moved):
                 self._complain_of_dial(dial, why)
             self._reread_profile()
+            if self._profile.token != self._core.hello.token:
+                why = self._change_token(why)
             dial = self._dialer.failed(why, monotonic())
 
     async def _return_to_relay(self) -> None:
@@ -206,10 +226,17 @@ class Session:
         return b""
 
     def _reread_profile(self) -> None:
-        """When all nodes have moved, or have a new CA, a new profile file is the only way to reach them."""
+        """When all nodes have moved, or have a new CA, or refuse the token, only a new profile file helps."""
         with suppress(TallyhouseError):
             self._profile = load_profile(self._source)
             self._dialer.profile = self._profile.nodes
+
+    def _change_token(self, why: TallyhouseError) -> TallyhouseError:
+        """Returns why the last connection ended, which is no longer a final refusal."""
+        add_secret(self._profile.token)
+        self._core.hello.token = self._profile.token
+        self._dialer.forget_refusals()
+        return Unavailable(str(why)) if isinstance(why, Unauthorized) else why
 
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
@@ -261,6 +288,8 @@ class Session:
 
     def _welcomed(self, welcome: Welcome) -> None:
         self._dialer.welcomed(welcome)
+        self._host.credentials = encode(Credentials(self._profile, self._dialer.addresses, welcome.identity))
+        self._host.has_store = welcome.store
         through = " through its relay" if self._dialer.dial.node == RELAY else ""
         name = self._core.hello.name
         self._hub.log(logging.INFO, "worker %r is connected to node %r%s", name, welcome.node, through)

@@ -3,7 +3,8 @@
 A task takes a slot when its runner is started, and gives it back only when the runner says that its code
 has stopped. That can be long after the task ended, since a thread cannot be interrupted and a coroutine can
 put off its cancellation. Until then the node is told that the slot is busy, so it offers seats elsewhere.
-A task that waits to run again after a `Retry` has no slot meanwhile. All of this runs on the hub's thread.
+A task that waits to run again after a `Retry` has no slot meanwhile. If it has spent, it also waits until
+that is counted, and for as long as its job's budget is gone. All of this runs on the hub's thread.
 """
 
 import asyncio
@@ -13,11 +14,13 @@ from math import inf
 from time import monotonic
 
 from tallyhouse.model.notes import NO_SLOT
+from tallyhouse.wire.objects import OUTAGE
 from tallyhouse.wire.worker import ERROR
 from tallyhouse.worker.calls import INTERRUPTED
+from tallyhouse.worker.carrier import FETCHED, Carrier, names_objects
 from tallyhouse.worker.core import WorkerCore
 from tallyhouse.worker.results import RETRY, Result, of_text, retry_parts
-from tallyhouse.worker.runners import Runner
+from tallyhouse.worker.runners import Runner, Threads
 from tallyhouse.worker.task import Host, Task
 
 LEAST_RETRY_S = 0.01  # so that `Retry(after=0)` cannot spin
@@ -25,6 +28,8 @@ BACKOFF_S = 3.0  # the most that is added to the wait of a task that is refused 
 BACKOFF_SHARE = 1 / 3  # and the most of its spare time
 CROWDED_S = 0.5  # for which a task has waited for a slot to run again in, before its seat may move
 MOVING_S = 0.5  # after it has asked to, in which it may be recalled, and so makes no call
+PERMIT_POLL_S = 0.005, 0.5  # the least and the most between looks at whether a task may run again
+SEALING_S = 1.0  # past its deadline, by when a round has sealed
 STUCK_S = 2.0  # after a task has ended, when its code is worth a warning
 
 Runners = dict[tuple[str, str | None], Runner]  # by handler and version
@@ -43,6 +48,7 @@ class Slots:
         loop: asyncio.AbstractEventLoop,
         core: WorkerCore,
         runners: Runners,
+        carrier: Carrier,
         host: Host,
         changed: Callable[[], None],
         complain: Callable[[str, str], None],
@@ -50,10 +56,10 @@ class Slots:
         self._loop = loop
         self._core = core
         self._runners = {(name, None): runner for (name, _), runner in runners.items()} | runners
-        self._host = host
+        self._carrier, self._host = carrier, host
         self._changed = changed  # called when the core may have more to send
         self._complain = complain
-        self._running: dict[Task, Runner] = {}
+        self._running: dict[Task, Runner | Carrier] = {}
         self._lingering: set[Task] = set()  # running, though the task has ended
         self._waiting: dict[Task, float] = {}  # for a slot, oldest first, with when each may start
         self._reserved: set[Task] = set()  # that have a slot, and wait for that time
@@ -89,9 +95,11 @@ class Slots:
         return any(task in tasks for task in self._running)
 
     def starting_after(self, moment: float) -> list[Task]:
+        """Those that wait for a larger budget are among them."""
         left_s = moment - monotonic()
         later = (task for task, timer in self._timers.items() if timer.when() - self._loop.time() > left_s)
-        return [task for task in later if task not in self._waiting]
+        broke = [task for task in self._timers if task.lacks_budget]
+        return list(dict.fromkeys(task for task in (*later, *broke) if task not in self._waiting))
 
     def _cancel_timer(self, task: Task) -> None:
         if timer := self._timers.pop(task, None):
@@ -105,16 +113,20 @@ class Slots:
         self._cancel_timer(task)
         self._reserved.discard(task)
         self._core.wake(task)
-        if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts:
+        runner = self._runners.get((task.offer.handler, task.offer.version))
+        is_carried = runner is not None and self._carrier.has_work(task, runner)
+        if task.offer.extra and task.offer.extra.timeout_ms and task not in self._timeouts and not is_carried:
             limit_s = task.offer.extra.timeout_ms / 1000
             self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
-        runner = self._runners.get((task.offer.handler, task.offer.version))
         if runner is None:
             self._answer(task, of_text(ERROR, "this worker does not have that handler"))
         elif len(self._running) + len(self._reserved) >= self._core.hello.slots:
             self._waiting[task] = 0.0
             if task in self._retries:
                 self._timers[task] = self._loop.call_later(CROWDED_S, self._ask_to_move, task, monotonic())
+        elif is_carried:
+            self._running[task], task.host = self._carrier, self._host
+            self._carrier.start(task, runner, self._finish)
         else:
             self._running[task] = runner
             task.host = self._host
@@ -136,6 +148,9 @@ class Slots:
         if task.returned and task.returned[0] != RETRY:
             self._finish(task, task.returned, stopped=False)
             return
+        if self._awaits_a_thread(task):
+            self._timeouts[task] = self._loop.call_later(limit_s, self._time_out, task, limit_s)
+            return
         if task.began == inf:
             what = "never began, as other code held its worker for"
         elif (left_s := task.began + task.loading_s + limit_s - monotonic()) > 0:
@@ -147,24 +162,44 @@ class Slots:
         self._answer(task, of_text(ERROR, f"The task {what} the job's task_timeout of {limit_s:g} s."))
         self.stop(task)
 
+    def _awaits_a_thread(self, task: Task) -> bool:
+        """The system allows no more, and one of those that there are is not held by a hung call."""
+        threads = self._running.get(task)
+        return (
+            isinstance(threads, Threads)
+            and threads.is_queued(task)
+            and any(
+                runner is threads and not (threads.is_queued(other) or other in self._lingering)
+                for other, runner in self._running.items()
+            )
+        )
+
     def _forget(self, task: Task) -> None:
+        task.parcel = task.held = task.saved_parcel = None
         self._retries.pop(task, None)
         if timer := self._timeouts.pop(task, None):
             timer.cancel()
 
     def _finish(self, task: Task, result: Result, stopped: bool = True) -> None:
         if not stopped:
-            if task not in self._lingering and result[0] != RETRY:
+            if task not in self._lingering and result[0] != RETRY and not names_objects(result):
                 self._answer(task, result)
                 self._linger(task)
             return
-        del self._running[task]
+        runner = self._running.pop(task)
+        parcel = self._carrier.pack(result) if names_objects(result) and runner is not self._carrier else None
         if task in self._lingering:
             self._lingering.remove(task)
             self._core.free_slot(monotonic())
             self._changed()
         elif result[0] == RETRY:
             self._retry(task, result)
+        elif parcel:
+            self._forget(task)
+            task.parcel = parcel
+            self._start(task)
+        elif result is FETCHED:
+            self._start(task)
         else:
             self._answer(task, result)
         self._fill()
@@ -187,13 +222,42 @@ class Slots:
             task.forget_input()
             before = self._retries.get(task, 0)
             self._retries[task] = before + 1
-            self._start_later(
-                task, wait_s + _random.uniform(0, most_backoff_s(wait_s, before, task.remaining))
-            )
+            wait_s += _random.uniform(0, most_backoff_s(wait_s, before, task.remaining))
+            self._timers[task] = self._loop.call_later(wait_s, self._run_again, task, PERMIT_POLL_S[0])
             self._core.rest(task, b"" if before else failure[2] or b"", monotonic())
             self._changed()
+        elif OUTAGE.encode() in (failure[2] or b""):
+            self._hold(task, failure)
         else:
             self._answer(task, failure)
+
+    def _hold(self, task: Task, failure: Result) -> None:
+        """An outage of the store says nothing of the worker, so its round must not be complete without it.
+
+        The task fails only once no round would take its result. Its own may seal late, as after an election.
+        """
+        expires = task.starts + task.offer.expires_ms / 1000
+        self._timers[task] = self._loop.call_later(
+            expires + SEALING_S - monotonic(), self._fail, task, failure
+        )
+        self._core.rest(task, failure[2] or b"", monotonic())
+        self._changed()
+
+    def _fail(self, task: Task, failure: Result) -> None:
+        del self._timers[task]
+        self._answer(task, failure)
+
+    def _run_again(self, task: Task, poll_s: float) -> None:
+        """One that may not keeps its seat to the deadline, so that its round is not complete without it."""
+        if task.parcel or self._core.may_run_again(task, monotonic()):
+            self._start(task)
+        elif task.remaining:
+            later_s = min(1.5 * poll_s, PERMIT_POLL_S[1])
+            self._timers[task] = self._loop.call_later(poll_s, self._run_again, task, later_s)
+            self._changed()
+        else:
+            why = "its job had no budget left" if task.lacks_budget else "its spend was not confirmed"
+            self._fail(task, of_text(ERROR, f"The task could not run again by the deadline: {why}."))
 
     def _answer(self, task: Task, result: Result) -> None:
         self._forget(task)

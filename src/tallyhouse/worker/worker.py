@@ -4,9 +4,8 @@ import asyncio
 import inspect
 import os
 import socket
-import sys
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import AsyncExitStack
 from contextvars import ContextVar
 from functools import partial
@@ -14,19 +13,20 @@ from math import inf
 from time import monotonic
 from typing import Any, TypeVar, overload
 
-from tallyhouse import blocking, limits
+from tallyhouse import blocking, limits, rerun
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.job import check_name
-from tallyhouse.wire.frames import PROTOCOL, TIMED_PROTOCOL
+from tallyhouse.wire.frames import BUDGET_PROTOCOL, PROTOCOL
 from tallyhouse.wire.worker import Hello
-from tallyhouse.worker import offshoots, own_loop, redaction
+from tallyhouse.worker import batches, offshoots, own_loop, redaction
 from tallyhouse.worker.calls import Handler, is_async
 from tallyhouse.worker.children import Children
 from tallyhouse.worker.command import Command, check_command
 from tallyhouse.worker.hooks import StartHooks
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.isolation.program import Lifetime, prepare
+from tallyhouse.worker.isolation import labels, main, origin
+from tallyhouse.worker.isolation.program import Isolated, Lifetime
 from tallyhouse.worker.process import is_imported_by_child, log, make_room_for_files, on_sigterm
 from tallyhouse.worker.runners import Coroutines, Runner, Threads, current_task
 from tallyhouse.worker.session import Session
@@ -39,8 +39,8 @@ CLOSE_S = 0.4  # the end of that, for which nothing is waited for
 LEAST_WAIT_S = 0.1
 FILES_PER_SLOT = 4  # the pipes of a process that is starting, or a handler's own connections
 
-Build = Callable[[Hub], Runner | Awaitable[Runner]]
-H = TypeVar("H", bound=Handler)
+Build = Callable[[Hub], Runner]
+H = TypeVar("H", bound=Callable[[Any], Any])
 StartHook = TypeVar("StartHook", bound=Callable[[], object])
 OutcomeHook = TypeVar("OutcomeHook", bound=Callable[[Outcome], object])
 
@@ -71,8 +71,9 @@ class Worker:
             raise Invalid(f"slots must be a whole number from 1 to {limits.SLOTS:,}, not {slots!r}")
         if not isinstance(grace, int | float) or not 0 <= grace < inf:
             raise Invalid(f"grace must be a number of seconds, not {grace!r}")
-        self.relay = load_profile(profile).choose_relay(relay)
-        redaction.add_secret(load_profile(profile).token)
+        loaded = load_profile(profile)
+        self.relay = loaded.choose_relay(relay)
+        redaction.add_secret(loaded.token)
         redaction.remember_environment()
         self._profile = profile
         self.name = None if name is None else _checked("the worker's name", name)
@@ -83,7 +84,7 @@ class Worker:
         limits.check_size("the list of tags", len(self.tags), limits.TAGS, "long")
         self._handlers: dict[tuple[str, str | None], Build] = {}
         self._start_hooks = StartHooks()
-        self._isolating = False
+        self._isolated: dict[int, Handler] = {}  # by place in `labels`
         self._outcome_hooks: list[Callable[[Outcome], object]] = []
         self._hook_tasks: set[asyncio.Future[object]] = set()
         self._loop: asyncio.AbstractEventLoop | None = None  # from the call of `serve` until it returns
@@ -94,11 +95,6 @@ class Worker:
         self._grace_ends = inf
         self._broken: str | None = None  # why it can do no more work
 
-    def __getstate__(self) -> dict[str, object]:
-        """An isolated handler that names its worker gets only the settings and `add_secret`."""
-        settings = {name: value for name, value in vars(self).items() if not name.startswith("_")}
-        return settings | {"_host": LocalHost(), "_grace_ends": inf, "_hub": None, "_session": None}
-
     def handler(
         self,
         name: str,
@@ -107,25 +103,35 @@ class Worker:
         isolate: bool = False,
         max_tasks: int | None = None,
         max_memory: int | None = None,
+        batch: int | None = None,
+        batch_wait: float = batches.WAIT_S,
     ) -> Callable[[H], H]:
         """Register an async function, which runs on the event loop, or a plain one, which runs on threads.
 
         With `isolate`, either kind runs in other processes, where it may hold the GIL, crash or be killed.
-        Each is renewed after `max_tasks` tasks, or after a task that leaves it over `max_memory` bytes.
+        Each runs this program again, up to `run` or `serve`: see `is_isolated`.
+        It is renewed after `max_tasks` tasks, or after a task that leaves it over `max_memory` bytes.
+
+        With `batch`, it takes a list of up to so many tasks, gathered for up to `batch_wait` seconds, and
+        returns a list of their results.
         """
         _checked('the name in @worker.handler("name")', name)
         lifetime = Lifetime(max_tasks, max_memory)
         if not isolate and lifetime != Lifetime():
             raise Invalid("max_tasks and max_memory renew a handler's process, so they need isolate=True")
+        batching = None if batch is None else batches.Batching(batch, batch_wait)
+        if batching:
+            batching.check(self.slots)
+        if batching and isolate:
+            raise Invalid(
+                "an isolated process takes one task at a time, so give either batch or isolate=True"
+            )
 
         def register(function: H) -> H:
-            async def isolated(hub: Hub) -> Runner:
-                program = await prepare(name, function, self._start_hooks, lifetime, self.slots, hub.warn)
-                return Children(hub, program, self.grace, self._break)
-
-            if isolate:
-                self._register(name, version, isolated)
-                self._isolating = True
+            if batching:
+                self._register(name, version, partial(batches.Batches, handler=function, batching=batching))
+            elif isolate:
+                self._isolate(name, version, function, lifetime)
             elif is_async(function):
                 self._register(name, version, partial(Coroutines, handler=function))
             else:
@@ -133,6 +139,16 @@ class Worker:
             return function
 
         return register
+
+    def _isolate(self, name: str, version: str | None, function: Handler, lifetime: Lifetime) -> None:
+        def build(hub: Hub) -> Runner:
+            return Children(hub, Isolated(place, lifetime, hub.warn), self.grace, self._break)
+
+        self._register(name, version, build)
+        place = labels.add((name, version, self.name, tuple(sorted(self.tags)), self.zone))
+        self._isolated[place] = function
+        if not rerun.current:
+            origin.note_code()
 
     def command(self, name: str, argv: Sequence[str], version: str | None = None) -> None:
         """Register a program that answers each line of JSON on its stdin with one on its stdout."""
@@ -143,16 +159,13 @@ class Worker:
         )
 
     @overload
-    def on_start(self, hook: StartHook, *, per_process: bool | None = None) -> StartHook: ...
+    def on_start(self, hook: StartHook, *, per_process: bool = False) -> StartHook: ...
     @overload
-    def on_start(self, *, per_process: bool | None = None) -> Callable[[StartHook], StartHook]: ...
-    def on_start(
-        self, hook: Callable[[], object] | None = None, *, per_process: bool | None = None
-    ) -> object:
-        """Run `hook`, async or plain, before the worker connects. Isolated handlers get a copy of its work.
+    def on_start(self, *, per_process: bool = False) -> Callable[[StartHook], StartHook]: ...
+    def on_start(self, hook: Callable[[], object] | None = None, *, per_process: bool = False) -> object:
+        """Run `hook`, async or plain, before the worker connects, and again in each isolated process.
 
-        With `per_process=True`, each isolated process runs it for itself. That is the place for what
-        cannot be copied, such as a connection or a model on a GPU.
+        There, only one with `per_process=True` may empty or delete a file, or change the cluster.
         """
         if hook is None:
             return partial(self.on_start, per_process=per_process)
@@ -180,6 +193,8 @@ class Worker:
                 "`await worker.serve()`, or serve in the background with "
                 "threading.Thread(target=worker.run, daemon=True).start()"
             )
+        if rerun.current:
+            main.run(rerun.current, self._start_hooks, self._isolated)
         with on_sigterm(self.drain, self.grace):
             own_loop.run(self.serve(), self.slots, self._left_s)
 
@@ -187,6 +202,8 @@ class Worker:
         """Serve until drained. Cancelling it sends the results in hand, gives up other seats, and closes."""
         if is_imported_by_child():
             return asyncio.sleep(0)
+        if rerun.current:
+            return main.serve(rerun.current, self._start_hooks, self._isolated)
         serving = self._serve()
         if self._hub is None:  # noted now, since its task may be kept from ever starting
             self._loop, self._serving = blocking.running_loop(), weakref.ref(serving)
@@ -198,11 +215,8 @@ class Worker:
             raise Invalid('the worker has no handler: register one with @worker.handler("name")')
         if self._hub is not None:
             raise Invalid("this worker is already serving")
-        if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_module_patched("threading"):
-            raise Invalid(
-                "a worker needs real threads for its heartbeats, and gevent has replaced them; "
-                "use monkey.patch_all(thread=False, queue=False)"
-            )
+        if self._isolated:
+            origin.check()
         with on_sigterm(self.drain, self.grace), Hub.shared() as hub:
             self._loop, self._hub, self._broken = hub.app.loop, hub, None
             self._grace_ends = monotonic() + self.grace if self._host.draining else inf
@@ -219,15 +233,11 @@ class Worker:
         cleanup.push_async_callback(self._close, runners)
         starting = _in_start_hook.set(True)
         try:
-            await self._start_hooks.run(self._isolating)
+            await self._start_hooks.run()
             redaction.remember_environment()
             make_room_for_files(FILES_PER_SLOT * self.slots)
             for key, build in self._handlers.items():
-                built = build(hub)
-                runners[key] = await built if isinstance(built, Awaitable) else built
-            if self._isolating:
-                await self._start_hooks.run_per_process()
-                redaction.remember_environment()
+                runners[key] = build(hub)
         finally:
             _in_start_hook.reset(starting)
         report = partial(self._report, hub)
@@ -237,6 +247,9 @@ class Worker:
 
     def drain(self) -> None:
         """Take no more tasks, finish those in hand, and then let `serve` return. Any thread may call it."""
+        if rerun.current:
+            rerun.current.stop_beside_server()
+            return
         self._host.draining = True
         self._grace_ends = min(self._grace_ends, monotonic() + self.grace)
         hub, session = self._hub, self._session
@@ -285,7 +298,7 @@ class Worker:
     def _hello(self) -> Hello:
         return Hello(
             protocol=PROTOCOL,
-            up_to=TIMED_PROTOCOL,
+            up_to=BUDGET_PROTOCOL,
             token=load_profile(self._profile).token,
             name=self.name or f"{socket.gethostname()}-{os.getpid()}",
             handlers=list(self._handlers),
@@ -300,6 +313,7 @@ class Worker:
     def _forget(self) -> None:
         self._loop = self._hub = self._session = None
         self._host = LocalHost()
+        origin.has_served = True
 
     def _report(self, hub: Hub, tasks: list[Task]) -> None:
         if self._outcome_hooks:

@@ -50,6 +50,7 @@ def on_time(seen):
     fleet = Fleet(seen, Evidence(seen))
     for plan in seen.jobs.values():
         yield from _inputs_wait_only_for_slots(seen, fleet, plan)
+        yield from _backlog_waits_for_its_floor(seen, fleet, plan)
     for at, job in seen.overloads if seen.steady_clocks else ():
         if not seen.may_be_overloaded(at - RECOVERY_S, at):
             yield f"a call was refused as Overloaded with no overload: job {job} at {at:.3f}"
@@ -138,10 +139,21 @@ def _schedule(seen, plan, before, seal):
         yield f"a start was off the schedule: {round_} came {seal.started - before.started} s after the last"
     if not seen.calm(first - ELECTION_S, second + seal.deadline):
         return
-    if seal.skipped and not seen.may_be_overloaded(first - RECOVERY_S, second):
+    if seal.skipped and not (
+        seen.may_be_overloaded(first - RECOVERY_S, second) or _was_held(seen, plan, seal, first)
+    ):
         yield f"starts were skipped with a majority: {seal.skipped} before round {round_}, at {second:.3f}"
     if abs(second - first - gap_s) > SLACK_S:
         yield f"a schedule shifted: round {round_} started {second - first:.3f} s after the last, not {gap_s}"
+
+
+def _was_held(seen, plan, seal, last_start):
+    """Whether this round's input is of a backlog, and may have lacked its floor at every skipped start."""
+    if not (plan.is_backlog and seal.round in plan.accepted):
+        return False
+    lacks = _under_floor(seen, Fleet(seen, Evidence(seen)), plan)
+    starts = (last_start + plan.spec.every * (1 + number) for number in range(seal.skipped))
+    return all(intervals.within(lacks, at - LIVE_S, at + SLACK_S) for at in starts)
 
 
 def _inputs_wait_only_for_slots(seen, fleet, plan):
@@ -156,6 +168,7 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
         seen.tally["inputs_that_waited"] += opened > accepted + SLACK_S
         if opened > accepted + PROMPT_S:
             reasons = _other_reasons_to_wait(seen, plan) + _short_of_slots(seen, fleet, plan)
+            reasons += _under_floor(seen, fleet, plan) if plan.is_backlog else []
             idle = intervals.gaps(reasons + _awaiting_workers(seen, fleet, plan, number), accepted, opened)
             if long := [(start, end) for start, end in idle if end - start > PROMPT_S]:
                 yield (
@@ -163,6 +176,33 @@ def _inputs_wait_only_for_slots(seen, fleet, plan):
                     f"{max(plan.fanouts)}, was accepted at {accepted:.3f} and opened at {opened:.3f}; "
                     f"it could have started {story.of_times(long)}"
                 )
+
+
+def _backlog_waits_for_its_floor(seen, fleet, plan):
+    for number in plan.accepted if plan.is_backlog else ():
+        if (plan.id, number) not in seen.seals or (seal := seen.seal(plan.id, number)).cancelled:
+            continue
+        seen.tally["backlog_rounds"] += 1
+        started, workers = seen.started_at(seal), fleet.matching(plan, seal.version)
+        since = started - LIVE_S - WAY_BACK_S  # a lagging gateway's last count may stand for so long
+        heard = [worker for worker in workers if max(seen.heard[worker], default=-math.inf) > since]
+        lately = sum(seen.workers[worker].places(plan.spec) for worker in heard)
+        if seal.eligible * plan.spec.seats_per_worker < seal.floor or (
+            lately < seal.floor and seen.steady_clocks and seen.calm(since, started)
+        ):
+            yield f"a backlog was used up: {lately} workers were heard lately; {story.of_seal(seen, seal)}"
+
+
+def _under_floor(seen, fleet, plan):
+    """When a version that the backlog may have may have lacked its floor."""
+    reasons = []
+    for version, (tag, fanout) in _needs(seen, plan):
+        spans = [span for each in fleet.matching(plan, version, tag) for span in fleet.presence(each, plan)]
+        served = intervals.where(
+            lambda states, n=fanout: states.count("able") >= share(plan.spec.floor, n), spans
+        )
+        reasons += intervals.gaps(served)
+    return reasons
 
 
 def _needs(seen, plan):
@@ -178,8 +218,10 @@ def _short_of_slots(seen, fleet, plan):
         spans = []
         for worker in fleet.matching(plan, version, tag):
             live_until = max(seen.heard[worker], default=0.0) + LIVE_S
-            spans += [(*span, "busy") for span in intervals.within(fleet.busy(worker), 0.0, live_until)]
-            spans += [(*span, "idle") for span in fleet.idle(worker, plan)]
+            slots = min(seen.workers[worker].slots, seen.workers[worker].places(plan.spec))
+            busy = intervals.within(fleet.busy(worker, slots), 0.0, live_until)
+            spans += [(*span, "busy") for span in busy]
+            spans += [(*span, "idle") for n in range(slots) for span in fleet.idle(worker, plan, n + 1)]
         reasons += intervals.where(
             lambda states, n=fanout: "busy" in states and states.count("idle") < n, spans
         )

@@ -6,15 +6,27 @@ from contextlib import suppress
 from msgspec.msgpack import decode
 
 from tallyhouse import values
-from tallyhouse.errors import Expired, JobClosed, NotFound, Overloaded, Unavailable
+from tallyhouse.errors import Conflict, Expired, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.front.live import count_live
+from tallyhouse.model.job import JobInfo
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
-from tallyhouse.wire.calls import ChangeJob, CreateJob, ReadDetail, ReadSeals, Seals, Submit
+from tallyhouse.wire.calls import (
+    ChangeJob,
+    ChooseVersion,
+    Chosen,
+    CreateJob,
+    DescribeJob,
+    ReadDetail,
+    ReadSeals,
+    Seals,
+    Submit,
+)
 from tallyhouse.wire.cursor import Cursor
 from tests.sim.system.seen import Span, Work
 
 RETRY_S = 0.05
+LOOK_S = 0.25  # between looks at why a queue waits
 
 
 async def until_answered(ask, *arguments):
@@ -29,9 +41,11 @@ class Clients:
 
     def __init__(self, world, plan):
         self.world, self.plan, self.seen = world, plan, world.seen
-        self.random, self.created, self.tasks = world.random, False, []
+        self.random = world.stream(f"clients {plan.id}")
+        self.created, self.tasks = False, []
         self._node = self.random.choice(world.nodes)
         self._serial = 0
+        self._has_rivals = len(set(world.versions)) > 1 and plan.spec.version is None
         self._spawn(self._node, self._drive())
 
     def audit(self):
@@ -63,6 +77,8 @@ class Clients:
         for node in self.world.nodes:
             self._spawn(node, self._follow(node))
         self._spawn(self._node, self._follow_in_any_order(self._node))
+        if plan.is_backlog or (self._has_rivals and not plan.spec.every):
+            self._spawn(self._node, self._watch_queue())
         await asyncio.sleep(0.0 if plan.spec.every else self.world.workload.quiet_s)
         while plan.is_whole and not self.world.closing:
             unanswered = sum((plan.id, number) not in self.seen.answers for number in plan.accepted)
@@ -82,6 +98,41 @@ class Clients:
         with suppress(NotFound):  # the first try may have deleted it
             plan.rounds = decode(await self._change(state="deleted" if plan.deleted else "closed"))["opened"]
 
+    async def _watch_queue(self):
+        """Does as `blocked` says. In the end it gives up a backlog whose workers have not come."""
+        with suppress(NotFound, JobClosed):
+            while True:
+                await asyncio.sleep(LOOK_S)
+                info = decode(await self._call(DescribeJob(job=self.plan.id)), type=JobInfo)
+                if info.state == "closed" and info.opened == info.submitted:
+                    return
+                if "names no version" in info.blocked:
+                    await self._name_version()
+                elif "waits for workers" in info.blocked and info.state == "closed":
+                    stop = Span(self.world.clock.now)
+                    unsealed = range(info.sealed + 1, info.submitted + 1)
+                    self.plan.stopped = dict.fromkeys(unsealed, stop) | self.plan.stopped
+                    await self._change(b"watcher", cancel=True, running=True)
+                    stop.end = self.world.clock.now
+
+    async def _name_version(self):
+        self.seen.tally["versions_named"] += 1
+        await self._change(b"watcher", spec={"version": max(filter(None, self.world.versions))})
+
+    async def _call_with_version(self, call):
+        """A refusal to guess is met by giving the job a version."""
+        while True:
+            try:
+                return await self._call(call)
+            except Conflict as error:
+                if not (self._has_rivals and "cannot choose a version" in str(error)):
+                    raise
+                await self._name_version()
+
+    async def _join_run(self, call):
+        chosen = decode(await self._call_with_version(ChooseVersion(job=self.plan.id)), type=Chosen)
+        call.version, call.is_chosen, call.is_backlog = chosen.for_queue, True, True
+
     def _has_asked_enough(self, standing):
         return not standing and len(self.plan.accepted) >= self.world.workload.most_rounds
 
@@ -89,9 +140,9 @@ class Clients:
         self.plan.inputs.append(self.random.randrange(3))
         return values.encode(self.plan.inputs[-1])
 
-    async def _change(self, **fields):
+    async def _change(self, client=b"driver", **fields):
         self._serial += 1
-        return await self._call(ChangeJob(job=self.plan.id, client=b"driver", serial=self._serial, **fields))
+        return await self._call(ChangeJob(job=self.plan.id, client=client, serial=self._serial, **fields))
 
     async def _change_something(self):
         plan, choice = self.plan, self.random.randrange(3)
@@ -115,7 +166,15 @@ class Clients:
         key, value = request.hex() if random.random() < workload.key_share else None, random.randrange(2)
         call = Submit(job=self.plan.id, input=values.encode(value), request=request, key=key)
         rounds = self.seen.submits[self.plan.id, key, request, value]
-        rounds.append(decode(await self._call(call)))
+        if self.plan.is_backlog:
+            await self._join_run(call)
+        try:
+            rounds.append(decode(await self._call_with_version(call)))
+        except Conflict as error:  # the job has just been given another
+            if "and this call is for" not in str(error):
+                raise
+            del self.seen.submits[self.plan.id, key, request, value]
+            return
         self.plan.accepted[rounds[0]] = self.world.clock.now
         if random.random() < 0.3:
             node = random.choice(self.world.nodes)
@@ -212,7 +271,7 @@ class Clients:
 
 async def watch_count(world, node):
     while True:
-        await asyncio.sleep(world.random.uniform(0.1, 0.6))
+        await asyncio.sleep(node.front.random.uniform(0.1, 0.6))
         asked = world.clock.now
         live = await count_live(node.router, CountLive())
         world.seen.counts.append((asked, world.clock.now, node.name, live.count, live.age))

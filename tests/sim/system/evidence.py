@@ -20,7 +20,9 @@ from tests.sim.system import intervals
 WAY_BACK_S = (
     3.0  # for any live worker. It is the most for a closed connection, and the least after an outage.
 )
-STRANDED_S = WAY_BACK_S  # the least patience for a worker that its gateway or relay has let down
+STRANDED_S = (
+    WAY_BACK_S  # the least patience for a worker whose gateway was lost, or whose relay's link closed
+)
 ELECTION_S = 1.0
 RECONNECT_S = 0.5  # what a worker takes to move, or to replace a broken connection
 NOTICED_S = 0.5  # a shorter freeze or cut of a majority cannot be told from an election
@@ -36,7 +38,9 @@ MOST_RETURNS = 2  # in time, to gateways that were lost at once, for which patie
 class Cause(NamedTuple):
     """One reason for which a worker was out of reach."""
 
-    kind: str  # "silent" or "closed" are its own. "loss", "move" and "reset" are its gateway's or relay's.
+    # "silent" or "closed" are its own, "stall" is its relay's silence, and "loss", "move" and "reset" are its
+    # gateway's or relay's.
+    kind: str
     at: float
     since: float  # when its patience began to run
     knocked: float = math.inf  # when it had reached the gateway that it lost, if with no relay
@@ -104,27 +108,10 @@ class Evidence:
             return False
         return any(
             at < self._latest_end(gap, plan, at) + slack_s
-            or (at < gap.start + STRANDED_S + REPORT_S and self._looks_cut_off(worker, gap, at))
+            or any(c.kind == "loss" and c.at <= at < c.at + STRANDED_S + SETTLE_S for c in gap.causes)
             for gap in self.gaps(worker)
             if gap.start <= at < gap.known_at + SETTLE_S
         )
-
-    def _looks_cut_off(self, worker, gap, end):
-        """Its node then heard nobody at all, just as in a cut for which it must get STRANDED_S."""
-        seen, start, since = self._seen, gap.start, gap.start - QUIET_S
-        if any(self._is_seen_to_close(cause) and cause.at < since + BLACKOUT_S for cause in gap.causes):
-            return False
-        nodes = {v.node for v in seen.visits[worker] if v.start <= start <= v.end and not v.relay}
-        heard = [
-            at
-            for other, visits in seen.visits.items()
-            for visit in visits
-            if visit.node in nodes
-            for at in seen.heard[other]
-            if max(since, visit.start) <= at <= min(end, visit.end)
-        ]
-        gaps = (then - last for last, then in pairwise([since, *sorted(heard), end]))
-        return bool(nodes) and max(gaps) > BLACKOUT_S
 
     def waits(self, worker, plan):
         """When it may have been awaited. The gateway that it left cannot tell when it is back."""
@@ -181,7 +168,7 @@ class Evidence:
         return any(self._misses_many(node, at) for at in starts if start <= at <= end for node in nodes)
 
     def _misses_many(self, node, at):
-        """Two that are all of their gateways', its only one if cut off, or one beside 30% that are late."""
+        """Two that are all of their gateways', or one beside 30% that are late."""
         gateways = defaultdict(list)  # the absences of each direct worker
         for worker, visits in self._seen.visits.items():
             for visit in visits:
@@ -196,7 +183,7 @@ class Evidence:
                 others = late - any(abs(span.end - at) < LATE_S for span in spans)
                 if is_away and others >= max(1, 0.3 * (len(workers) - 1)):
                     return True
-        return len(unheard) > 1 or (len(gateways) == len(unheard) == 1 and any(s.is_cut for s in unheard[0]))
+        return len(unheard) > 1
 
     def heard_between(self, worker, start, end):
         return intervals.longest(intervals.within(self.audible(worker), start, end)) >= SETTLE_S - 1e-9
@@ -307,10 +294,13 @@ class Evidence:
     def _without_gateway(self, worker):
         visits = self._seen.visits[worker]
         for visit, after in zip(visits, [*visits[1:], None], strict=False):
-            stranded = [(t.start, t.end) for t in self._relay_trouble(visit) if t.harm == "loss"]
-            for start, end in intervals.within(self._lost(visit.node) + stranded, visit.knocked, visit.end):
-                back_at = end + REPORT_S * (end < visit.end)
-                yield Gap(start, back_at, end + REPORT_S, [Cause("loss", start, start, _knocked(visit))])
+            relays = [t for t in self._relay_trouble(visit) if t.harm == "loss"]
+            losses = self._lost(visit.node) + [(t.start, t.end) for t in relays if not t.is_silence]
+            stalls = [(t.start, t.end) for t in relays if t.is_silence]
+            for kind, spans in ("loss", losses), ("stall", stalls):
+                for start, end in intervals.within(spans, visit.knocked, visit.end):
+                    back_at = end + REPORT_S * (end < visit.end)
+                    yield Gap(start, back_at, end + REPORT_S, [Cause(kind, start, start, _knocked(visit))])
             if after:
                 back_at = after.knocked + (REPORT_S if after.relay else HELLO_S)
                 yield Gap(visit.end, back_at, after.start + REPORT_S, [self._parting(worker, visit)])

@@ -2,6 +2,7 @@
 
 import math
 from functools import partial
+from random import Random
 
 from tests.sim.system import hearing_faults, relay_faults, worker_faults
 from tests.sim.system.hearing_faults import HearingFaults
@@ -37,7 +38,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
     def __init__(self, world, only, mix):
-        self.world, self.random, self.clock = world, world.random, world.clock
+        self.world, self.clock = world, world.clock
+        self.random = self._schedule = world.stream("faults")
         self.network, self.seen = world.network, world.seen
         self.active = 0  # faults that are not yet undone
         self._bad = {}  # nodes whose disks are yet to be repaired, and a count of the harm done to each
@@ -58,6 +60,7 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
             kinds += self.random.sample([*LOSSES, "failover", "sent_away"], self.random.randint(0, 2))
         elif mix == "roll-outs":
             kinds = ["roll_out", "worker_stalls"] * 2 + self.random.sample([*LOSSES, "failover"], 1)
+            kinds += ["rolling_drain"] * 4 * self.world.workload.faults.count("rolling_drain")
         elif mix == "outages":
             kinds = ["no_majority", *self._some(OUTAGES), *self.random.sample(LOSSES, 2)]
         else:
@@ -72,7 +75,9 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         return kinds
 
     def inject(self):
-        nodes, kind = self.world.nodes, self.random.choice(self._kinds)
+        """What one fault draws depends on the cluster's state, so each begins a new stream."""
+        nodes, kind = self.world.nodes, self._schedule.choice(self._kinds)
+        self.random = Random(self._schedule.random())
         node = self.random.choice(nodes + [node for node in nodes if node.leads(1)] * len(nodes))
         if (target := self.world.target) and target.visit and kind not in AT_LEADERS:
             node = next(node for node in nodes if node.name == target.visit.node)

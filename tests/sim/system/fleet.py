@@ -38,24 +38,26 @@ class Fleet:
         """
         return self._benched(worker, plan.id)
 
-    def busy(self, worker):
-        """When all of its slots were taken, and an open round had one."""
-        slots = self._seen.workers[worker].slots
+    def busy(self, worker, wanted=1):
+        """When it had fewer than so many free slots, and an open round had one of the others."""
+        slots = self._seen.workers[worker].slots + 1 - wanted
         return intervals.where(lambda held: len(held) >= slots and "open" in held, self._slots_in_use(worker))
 
-    def idle(self, worker, plan):
-        """When it surely was heard, had a slot free and was not benched for this job."""
-        slots = self._seen.workers[worker].slots
+    def idle(self, worker, plan, wanted=1):
+        """When it surely was heard, had so many slots free and was not benched for this job."""
+        slots = self._seen.workers[worker].slots + 1 - wanted
         full = intervals.where(lambda held: len(held) >= slots, self._slots_in_use(worker))
         unheard = intervals.gaps(self._evidence.audible(worker))
         return intervals.gaps(full + unheard + self._maybe_unable(worker, plan))
 
     def presence(self, worker, plan):
-        """(start, end, "able") where it surely was, and (start, end, "awaited") where it may have been."""
+        """(start, end, "able") for each seat that it surely could take, and "awaited" where it may be."""
         evidence = self._evidence
         unable = intervals.gaps(evidence.audible(worker)) + self._maybe_unable(worker, plan)
         spans = [(start + SETTLE_S, end, "able") for start, end in intervals.gaps(unable)]
-        return spans + [(*span, "awaited") for span in evidence.waits(worker, plan)]
+        return spans * self._seen.workers[worker].places(plan.spec) + [
+            (*span, "awaited") for span in evidence.waits(worker, plan)
+        ]
 
     def _maybe_unable(self, worker, plan):
         return [*self.maybe_benched(worker, plan), (self._seen.drains.get(worker, math.inf), math.inf)]

@@ -96,7 +96,9 @@ class End:
 
     def _send(self, data):
         network = self._network
-        self._arrival = max(self._arrival, network.clock.now + (LOCAL_S if self.local else network.delay()))
+        trip_s = network.trip_s(self.process.machine.name, self.peer.process.machine.name)
+        took_s = LOCAL_S if self.local else network.delay() + trip_s / 2
+        self._arrival = max(self._arrival, network.clock.now + took_s)
         network.clock.at(self._arrival, self.peer._arrive, data, network.clock.now)
 
     def _arrive(self, data, written_at):
@@ -129,6 +131,7 @@ class Network:
     def __init__(self, clock, random, delay_s):
         self.clock, self.random, self.delay_s = clock, random, delay_s
         self.machines = {}
+        self.trips_s = {}  # by the set of two nodes that are far apart
         self.cut = Counter()  # by sending and receiving machine: how many faults block that way
         self.stuck = []
         self.on_write = lambda end, data: None  # for a trace
@@ -136,6 +139,9 @@ class Network:
 
     def delay(self):
         return self.delay_s * (0.5 + self.random.random())
+
+    def trip_s(self, *names):
+        return self.trips_s.get(frozenset(names), 0.0)
 
     def block(self, pairs):
         self.cut.update(pairs)
@@ -186,7 +192,7 @@ class Network:
             else:
                 process.feed(finish, self._accept(process, host, port))
 
-        self.clock.after(2 * self.delay(), attempt)
+        self.clock.after(2 * self.delay() + self.trip_s(process.machine.name, host), attempt)
 
     def _accept(self, process, host, port):
         if not (listeners := self._listeners.get((host, port))):

@@ -29,7 +29,7 @@ class Machine:
 
     def __init__(self, world, name):
         self.world, self.name, self.powered = world, name, True
-        random = world.random
+        self.random = random = world.stream(f"machine {name}")
         self.origin, self.rate = random.uniform(10, 1e5), 1 + random.uniform(-1, 1) * world.drift
         self.wall = 1.8e9 + random.uniform(-1e5, 1e5)
         world.network.machines[name] = self
@@ -38,7 +38,7 @@ class Machine:
         return self.origin + self.world.clock.now * self.rate
 
     def new_process(self):
-        process = Process(self.world.network, self, self.world.random)
+        process = Process(self.world.network, self, self.random)
         self.world.processes.append(process)
         return process
 
@@ -54,6 +54,7 @@ class Config:
     def __init__(self, name, data, view):
         self.name, self.data, self.view = name, data, lambda: view
         self.started = set()  # the groups whose replicas have run here
+        self.used = set()
 
     def founding(self, group):
         return SimpleNamespace(exists=lambda: group not in self.started)
@@ -62,6 +63,8 @@ class Config:
         return [self.address_of(node, view)]
 
     def authorize(self, token, view, role): ...
+
+    def store(self, view): ...
 
     def client_tls(self): ...
 
@@ -82,7 +85,10 @@ class Node(Machine):
         self.config = Config(name, world.folder / name, world.view)
         self.config.data.mkdir()
         groups = {group: nodes for group, nodes in enumerate(world.view.groups) if name in nodes}
-        self.hosts = {g: Host(name, g, nodes, world.random, world.tuning) for g, nodes in groups.items()}
+        self.hosts = {
+            group: Host(name, group, nodes, world.stream(f"replica {name} {group}"), world.tuning)
+            for group, nodes in groups.items()
+        }
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
         self.config.gateways = gateways
         self.running, self.apps = {}, {}
@@ -183,7 +189,7 @@ class Node(Machine):
             end.break_off()
         self.powered = False
         self.world.seen.reboots.append((self.world.clock.now, self.name))
-        self.origin = self.world.random.uniform(10, 1e5)
+        self.origin = self.random.uniform(10, 1e5)
         for host in self.hosts.values():
             host.lose_power()
 

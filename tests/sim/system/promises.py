@@ -3,12 +3,13 @@
 The rest of promise 7 is that the others hold under faults, and that all settles once the faults are undone.
 
 - 1. Exactly once: Each outcome agrees with the seals, and with the outcome of every resend. A seat and a
-  worker count once.
+  worker count once, or the worker as often as its job allows.
 - 2. One seal: All reads of a round are equal, from every node, and none denies it. The result is recomputed
   exactly from what workers sent.
 - 3. On time: Readers have each seal by its deadline plus 1 s, or within 1 s of a majority's return. No start
   is shifted. None is skipped, and no input refused, except after an overload of most nodes. A round closes
-  within 1 s of being able to, and an input starts within 1 s of having its workers.
+  within 1 s of being able to, and an input starts within 1 s of having its workers. One of a backlog
+  never starts without its floor of them, so a periodic job then skips its starts.
 - 4. Honest status: The floor, quorum and status follow from the counts, and the counts are true. A vote waits
   for its winner. A seat is run by more workers than `attempts` only as far as drains and the coordinator's
   own faults explain, and never if the job has one attempt. No round is run by two versions. A live worker
@@ -40,6 +41,7 @@ By the grounds in evidence.py, each count of seats is held to these bounds:
 - silent, failed: At most the seats whose tasks left a gateway; at most those that were answered badly.
 - unoffered: None whose task left a well gateway 0.5 s before, unless its worker handed it back.
 
+With `seats_per_worker`, a worker is spare once for each seat that it may still take.
 `sealed_round.py` has each rule's allowances.
 """
 
@@ -47,6 +49,7 @@ import math
 import statistics
 from collections import Counter
 from fractions import Fraction
+from itertools import chain
 
 from tests.sim.system.check_status import honest_status
 from tests.sim.system.check_times import SLACK_S, deadline_of, live_count, nothing_expires_early, on_time
@@ -86,9 +89,13 @@ def exactly_once(seen):
                 yield f"{work} is in round {number}, and was never sent"
             if holders.setdefault(work, number) != number:
                 yield f"{work} is in rounds {holders[work]} and {number}"
-    for what, place in ("seat", lambda w: w[:3]), ("worker", lambda w: (w.job, w.origin, w.worker)):
-        for twice in [key for key, count in Counter(map(place, holders)).items() if count > 1]:
-            yield f"{what} {twice} counts twice"
+    for seat, count in Counter(work[:3] for work in holders).items():
+        if count > 1:
+            yield f"seat {seat} counts twice"
+    for worker, count in Counter((work.job, work.origin, work.worker) for work in holders).items():
+        seen.tally["workers_with_several_seats"] += count > 1
+        if count > (most := seen.jobs[worker[0]].spec.seats_per_worker):
+            yield f"worker {worker} counts {'twice' if most == 1 else f'over {most} times'}"
     for work, outcomes in seen.outcomes.items():
         told = outcomes[0][1]
         seen.tally["resends_answered"] += len(outcomes) - 1
@@ -107,7 +114,7 @@ def one_seal(seen):
         yield f"a sealed round was reported missing: {missing}"
     yield from same_seals(seen)
     yield from _settled(seen)
-    yield from _results(seen)
+    yield from true_results(seen)
     yield from _inputs(seen)
 
 
@@ -138,7 +145,7 @@ def _settled(seen):
                 yield f"round {job, number} could take late work, and closed before the one before it"
 
 
-def _results(seen):
+def true_results(seen):
     for (job, number), reads in seen.contributors.items():
         if any(other != reads[0] for other in reads):
             yield f"round {job, number} has the contributors {reads}"
@@ -203,6 +210,7 @@ def _is_just(seen, work, reason, at, counted):
     plan = seen.jobs[work.job]
     spec = plan.spec
     rivals = [other for other in counted if other[:2] == work[:2]]
+    own = sum(other.worker == work.worker for other in rivals)
     return {
         "too_old": True,  # its time is held to promise 7
         "late_refused": spec.late == "refuse" or work.origin in plan.stopped,
@@ -210,7 +218,7 @@ def _is_just(seen, work, reason, at, counted):
         "late_share": spec.late != "refuse",
         "job_closed": at > plan.ended_at,
         "seat_taken": plan.deleted or any(other.seat == work.seat for other in rivals),
-        "second_seat": plan.deleted or any(other.worker == work.worker for other in rivals),
+        "second_seat": plan.deleted or own >= spec.seats_per_worker,
     }.get(reason, False)  # fmt: skip
 
 
@@ -242,7 +250,8 @@ def _expected(kind, contributions):
     if kind == "stats":
         return len(values), min(values), max(values), float(statistics.mean(values))
     if kind == "vote":
-        return dict(Counter(values))
+        copies = ([each] if isinstance(each, str) else [each.value] * each.weight for each in values)
+        return dict(Counter(chain.from_iterable(copies)))
     if kind == "collect":
         return sorted((work.origin, work.seat, work.worker, value) for work, value in contributions)
     total = sum(map(Fraction, values))

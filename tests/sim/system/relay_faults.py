@@ -17,11 +17,11 @@ KINDS = (
 
 
 class RelayFaults:
-    def _upset(self, relay, harm, seconds, undo=lambda: None, tail_s=TAIL_S, cut=()):
+    def _upset(self, relay, harm, seconds, undo=lambda: None, tail_s=TAIL_S, cut=(), is_silence=False):
         self.world.note(f"    {harm} {relay.name} for {seconds:.3f}")
         now = self.clock.now
         self.seen.relay_trouble.append(
-            Trouble(relay.name, harm, now, now + seconds + tail_s, now + seconds, cut)
+            Trouble(relay.name, harm, now, now + seconds + tail_s, now + seconds, cut, is_silence=is_silence)
         )
         self.active += 1
 
@@ -51,7 +51,7 @@ class RelayFaults:
     def _pause_a_relay(self, seconds):
         for relay in self._a_relay():
             relay.process.pause(seconds)
-            self._upset(relay, "loss", seconds)
+            self._upset(relay, "loss", seconds, is_silence=True)
 
     def fault_relay_full(self, _):
         """For a while no relay has room, so each turns away the workers whose tasks it holds."""
@@ -74,7 +74,9 @@ class RelayFaults:
             pairs = [(relay.name, node.name)[::way] for node in nodes for way in ways]
             self.network.block(pairs)
             undo = partial(self.network.unblock, pairs)
-            self._upset(relay, "loss", self._duration(), undo, RESEND_S + SYN_RETRY_S, tuple(pairs))
+            self._upset(
+                relay, "loss", self._duration(), undo, RESEND_S + SYN_RETRY_S, tuple(pairs), is_silence=True
+            )
 
     def fault_relay_terminate(self, _):
         for relay in self._a_relay():

@@ -58,9 +58,10 @@ def coordinators_faults(seen, task, end):
 
 
 def lead_of(votes):
-    """By how many votes the winner is ahead."""
-    first, second, *_ = sorted([*Counter(votes).values(), 0, 0], reverse=True)
-    return first - second
+    """By how many votes the winner is ahead. No lead is safe among ballots that have weights."""
+    counts = Counter(votes)
+    first, second, *_ = sorted([*counts.values(), 0, 0], reverse=True)
+    return first - second if all(isinstance(ballot, str) for ballot in counts) else 0
 
 
 def waits_for_winner(plan):
@@ -72,7 +73,7 @@ class SealedRound:
 
     def __init__(self, seen, evidence, fleet, seal, people):
         self.seen, self.evidence, self.fleet, self.seal, self.people = seen, evidence, fleet, seal, people
-        self.plan, self.at = seen.jobs[seal.job_id], seen.sealed_at(seal)
+        self.plan, self.at = seen.jobs[seal.job_id].of_round(seal.round), seen.sealed_at(seal)
         self.fresh = [work for work in people if work.origin == seal.round]
         self.open_seats = set(range(seal.fanout)) - {work.seat for work in self.fresh}
         every = seen.assignments.get((seal.job_id, seal.round), [])
@@ -168,8 +169,17 @@ class SealedRound:
             and not one.second
             and one.dropped_at > self.at
             and one.work.seat in self.open_seats
-            and all(work == one.work for work in self.answers if work.worker == one.work.worker)
+            and sum(work != one.work for work in self.answers if work.worker == one.work.worker)
+            < self._places(one.work.worker)
         ]
+
+    def _places(self, worker):
+        return self.seen.workers[worker].places(self.plan.spec)
+
+    def _unseated(self, workers, works):
+        """Each worker once for each seat that it may take besides these."""
+        used = Counter(work.worker for work in set(works))
+        return [worker for worker in workers for _ in range(self._places(worker) - used[worker])]
 
     def _was_cut_off(self, assignment):
         """Whether the task may have been lost by a fault of its worker, or of that worker's connection."""
@@ -218,12 +228,17 @@ class SealedRound:
 
         One whose seat another worker answered first has counted for nothing, and so has had none.
         """
-        seated = {one.work.worker for one in self.assignments if one.declined or self._has_seated(one)}
-        return [
-            worker
-            for worker in self._matching()
-            if worker not in seated and self._could_be_waited_for(worker)
-        ]
+        seated = [one.work for one in self.assignments if one.declined or self._has_seated(one)]
+        return list(filter(self._could_be_waited_for, self._unseated(self._matching(), seated)))
+
+    def _surely_fillable(self, seats):
+        """How many of these seats spare workers could take, each one that it has not had."""
+        had = {one.work[2:] for one in self.assignments if one.declined or self._has_seated(one)}
+        left = sorted(seats)
+        for worker in self._surely_spare:
+            if fitting := [seat for seat in left if (seat, worker) not in had]:
+                left.remove(fitting[0])
+        return len(seats) - len(left)
 
     def _has_seated(self, task):
         if task.work in self.fresh or (task.work in self.answers and self.answers[task.work].fault):
@@ -235,16 +250,14 @@ class SealedRound:
         return task.recalled and task.dropped_at <= self.at
 
     def _maybe_spare(self):
-        seated = {work.worker for work in self.fresh} | {
-            one.work.worker
+        seated = set(self.fresh) | {
+            one.work
             for one in self._holding
             if one.issued_at < self.at - SETTLE_S
             and one.expired_at > self.at
             and self.evidence.surely_heard(one.work.worker, self.at)
         }
-        return [
-            worker for worker in self._maybe_matching() if worker not in seated and self._may_be_live(worker)
-        ]
+        return list(filter(self._may_be_live, self._unseated(self._maybe_matching(), seated)))
 
     def _maybe_matching(self):
         has_version = self.plan.spec.version or self.seal.version or self.assignments
@@ -304,10 +317,8 @@ class SealedRound:
         seats = self.open_seats & {one.work.seat for one in tasks} | self._maybe_forfeited()
         if self._may_lack_names():
             seats |= self.open_seats - self._surely_taken()
-        seated = {work.worker for work in self.fresh} | {
-            one.work.worker for one in tasks if one.work.seat in seats
-        }
-        return len(seats) + len(awaited - seated)
+        seated = self.fresh + [one.work for one in tasks if one.work.seat in seats]
+        return len(seats) + len(self._unseated(awaited, seated))
 
     def _has_cause_for_doubt(self, most_s=math.inf):
         """A fault, an election or a reconnection was so recent that patience had not long run out.
@@ -413,7 +424,7 @@ class SealedRound:
         if self.open_seats - {one.work.seat for one in self.assignments if not one.declined}:
             if self._may_lack_names():
                 return True
-            workers |= set(self._maybe_matching()) - {work.worker for work in self.fresh}
+            workers |= set(self._unseated(self._maybe_matching(), self.fresh))
         return any(self.evidence.may_be_awaited(one, self.plan, self.at, LIVE_S) for one in workers)
 
     def _surely_spent(self, since):
@@ -464,10 +475,10 @@ class SealedRound:
         tries, attempts = self._tries(), self.plan.spec.attempts
         final = {work.seat for work, sent in self.answers.items() if sent.fault != "handler_error"}
         again = [seat for seat in self.open_seats - final if max(1, tries[seat]) < attempts]
-        if self.plan.spec.wave and self.failing.intersection(again) and self._surely_spare:
+        if self.plan.spec.wave and self._surely_fillable(self.failing.intersection(again)):
             return True
         is_short = seal.closed_by == "exhausted" and seal.status == "short"
-        return is_short and seal.fresh + min(len(again), len(self._surely_spare)) >= seal.floor
+        return is_short and seal.fresh + self._surely_fillable(again) >= seal.floor
 
     def _matching(self):
         return self.fleet.matching(self.plan, self.plan.spec.version or self.seal.version)

@@ -15,6 +15,7 @@ from unittest.mock import patch
 from tallyhouse import limits
 from tallyhouse.gateway import server as gateway_server
 from tallyhouse.gateway.core import Gateway
+from tallyhouse.gateway.presence import uploads
 from tallyhouse.gateway.seating import assignments, news
 from tallyhouse.relay import server as relay_server
 from tallyhouse.replica import anchor
@@ -32,7 +33,15 @@ from tests.sim.replica import SimReplica
 
 SHELLS = tuple(
     f"tallyhouse.{name}"
-    for name in ("replica.", "gateway.", "cluster.", "front.", "relay.", "wire.transport.link")
+    for name in (
+        "replica.",
+        "gateway.",
+        "cluster.",
+        "front.",
+        "relay.",
+        "store.sweeper",
+        "wire.transport.link",
+    )
 )
 SLOTS = 1024
 AS_IF_LARGE = (
@@ -93,6 +102,10 @@ class Host(SimReplica):
         if not self._poked:
             self._poked = True
             self.process.call_soon(self._run, self._life, self._step)
+
+    def soon(self, action):
+        """As if each turn of the loop took a while, so that a commit can overtake it."""
+        self.process.call_later(0.002, self._run, self._life, action)
 
     def _run(self, life, action, *arguments):
         if self.process.alive:
@@ -160,7 +173,7 @@ class Listener:
 class Sockets:
     """A gateway's or a relay's worker connections. Bytes gather here even while its process is paused."""
 
-    busy, backlogged, unwelcomed, room = False, (), 0, math.inf
+    busy, backlogged, unwelcomed, room, has_handshakes = False, (), 0, math.inf, False
 
     def __init__(self, listener, tls, numbers, opened, closed):
         self._listener, self._numbers = listener, numbers
@@ -187,6 +200,11 @@ class Sockets:
             self._open[slot] = self._waiting.pop(0)
             self._opened(slot, now)
         return Spans.of(reads)
+
+    read = poll
+
+    def shake_hands(self):
+        """There is no TLS here."""
 
     def write(self, writes):
         for slot, data in writes:
@@ -263,11 +281,25 @@ def _stand_ins(module):
     def monotonic():
         return here().time()
 
+    def thread_time():
+        """Work takes no time here, so a process that stalls has not been running."""
+        return 0.0
+
     for name, value in vars(module).items():
-        if value is time.monotonic or value is time.thread_time:
+        if value is time.monotonic:
             yield name, monotonic
+        elif value is time.thread_time:
+            yield name, thread_time
         elif value is time:
-            yield name, SimpleNamespace(monotonic=monotonic, time=lambda: here().wall_time())
+            yield (
+                name,
+                SimpleNamespace(
+                    monotonic=monotonic,
+                    thread_time=thread_time,
+                    time=lambda: here().wall_time(),
+                    sleep=lambda seconds: None,
+                ),
+            )
         elif value is random.Random:
             yield name, seeded
         elif value is random:
@@ -322,6 +354,7 @@ def simulated(ticking=False, large=False, spooling=False, thronged=False):
         ),
         (gateway_server, "Gateway", _gateway),
         (limits, "RELAY_KEPT_BYTES", limits.RELAY_KEPT_BYTES),  # which a fault lowers
+        (uploads, "UNPACED_S", math.inf),  # its workers add frames of their own, and so cannot pace them
         (link, "_strangers", {}),  # or the last run's would be left in it
         (link, "resolve", _as_named),
         (link, "connect_to_group", _connect_to_group),
@@ -330,6 +363,7 @@ def simulated(ticking=False, large=False, spooling=False, thronged=False):
         (link.Link, "resends", 0),  # there is no kernel to ask
         (link.Link, "round_trip_s", 0.0),
         (link.Link, "least_round_trip_s", 0.0),
+        (link.Link, "_is_local", False),
         (asyncio.Timeout, "__hash__", serial),
         (log, "handlers", [_Failures()]),
         (log, "propagate", False),

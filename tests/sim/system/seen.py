@@ -2,15 +2,16 @@
 
 import math
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, Literal, NamedTuple
 
 FRONT = "front", 0  # the part of a node that is halted only with its whole machine
 
 
-def default_patience_s(deadline_s):
-    return min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
+def default_patience_s(deadline_s, is_only_chance):
+    patience_s = min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
+    return max(3, patience_s) if is_only_chance else patience_s
 
 
 class Work(NamedTuple):
@@ -34,6 +35,11 @@ class Profile(NamedTuple):
     version: str | None  # of each of its handlers
     handlers: tuple[str, ...]
     tags: tuple[str, ...] = ()
+    takes_several: bool = False  # seats of one round
+
+    def places(self, spec):
+        """How many seats of one of that job's rounds it may take."""
+        return spec.seats_per_worker if self.takes_several else 1
 
 
 @dataclass(eq=False)
@@ -89,6 +95,7 @@ class Trouble:
     cut: tuple = ()  # pairs of a sending and a receiving node
     overload: bool = False  # it takes away capacity: CPU, or the speed of a disk or the network
     wait_s: float = 0.0  # the longest for which a starved process does not run
+    is_silence: bool = False  # a relay's loss closed none of its links
 
 
 @dataclass
@@ -120,6 +127,7 @@ class Plan:
     fanouts: set[int]
     patience: float | None = None  # if it set one
     is_whole: bool = False  # every seal must have every worker
+    is_backlog: bool = False  # its inputs wait for their floor of workers
     inputs: list = field(default_factory=list)  # standing ones
     rescheduled: bool = False  # its period was changed, or it was paused
     pauses: list[Span] = field(default_factory=list)
@@ -129,6 +137,7 @@ class Plan:
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it
+    round: int | None = None  # that it is asked about
 
     @property
     def sizes(self):
@@ -137,7 +146,16 @@ class Plan:
 
     @property
     def patience_s(self):
-        return default_patience_s(self.spec.deadline) if self.patience is None else self.patience
+        """That of its `round`, or else the longest of any."""
+        if self.patience is not None:
+            return self.patience
+        is_submitted = bool(self.accepted) if self.round is None else self.round in self.accepted
+        carries = self.spec.late == "carry" or (self.spec.late == "auto" and not is_submitted)
+        joins = self.spec.every and carries and self.spec.late_share and self.spec.late_window >= 3
+        return default_patience_s(self.spec.deadline, is_only_chance=not joins)
+
+    def of_round(self, number):
+        return replace(self, round=number)
 
 
 _lists = partial(defaultdict, list)

@@ -10,8 +10,9 @@ from tallyhouse.rounds.leading.pace import Pacer
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.leading.seating import offers
 from tallyhouse.rounds.replicated.spooling import spools
+from tests.sim.system.network import Network
 from tests.sim.system.workloads import WORKLOADS
-from tests.sim.system.world import simulate
+from tests.sim.system.world import has_several_seats, simulate
 
 # Each once showed a fault. Any change of timing moves what a seed does, so a direct test guards each fix too.
 ONCE_FAILED = [
@@ -45,6 +46,25 @@ def test_no_promise_breaks_while_gateways_hear_badly(seed, workload):
     simulate(seed, mix="hearing", workload=workload)
 
 
+MIXES_SEEDS = {
+    None: [*range(400), *ONCE_FAILED],
+    "outages": [*range(100), *ONCE_FAILED_IN_OUTAGES],
+    "hearing": range(30),
+    "gentle": [6004217],
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("seed", "mix"),
+    [(seed, mix) for mix in MIXES_SEEDS for seed in MIXES_SEEDS[mix] if has_several_seats(seed)],
+)
+def test_a_seed_with_several_seats_also_passes_with_one(seed, mix, monkeypatch):
+    """That is another story, and the one in which some of these once failed."""
+    monkeypatch.setattr("tests.sim.system.world.SEATS_EACH", ())
+    simulate(seed, mix=mix)
+
+
 @pytest.mark.parametrize("seed", [0, *slow(*range(1, 20))])
 def test_no_promise_breaks_through_splits_of_more_nodes_than_replicas(seed):
     simulate(seed, workload="split")
@@ -55,10 +75,40 @@ def test_no_promise_breaks_among_tens_of_workers(seed):
     simulate(seed, workload="crowd")
 
 
+@pytest.mark.parametrize("seed", slow(*range(12)))
+def test_no_promise_breaks_with_the_brief_patience(seed):
+    """Few other seeds draw a periodic job whose late work has room to join."""
+    room = {"late_policies": ("auto", "carry"), "late_windows_s": (30.0,), "late_shares": (0.2, 1.0)}
+    simulate(seed, workload=WORKLOADS["brisk"]._replace(periods_s=(0.4, 0.7), patiences_s=(None,), **room))
+
+
+@pytest.mark.parametrize("workload", ["far", "slow-disks"])
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 8))])
+def test_no_promise_breaks_on_far_nodes_or_slow_disks(seed, workload):
+    simulate(seed, workload=workload, only=["failover", "freeze", "reboot"])
+
+
+@pytest.mark.parametrize("mix", [None, "roll-outs"])
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 20))])
+def test_no_promise_breaks_while_backlogs_wait_for_their_workers(seed, mix):
+    simulate(seed, workload="backlogs", mix=mix)
+
+
 @pytest.mark.parametrize("mix", [None, "roll-outs"])
 @pytest.mark.parametrize("seed", [0, *slow(*range(1, 75))])
 def test_no_promise_breaks_among_judges_that_retry_abstain_and_are_rolled_out(seed, mix):
     simulate(seed, workload="judges", mix=mix)
+
+
+@pytest.mark.parametrize("seed", slow(*range(12)))
+def test_no_promise_breaks_while_workers_take_several_seats(seed):
+    simulate(seed, workload="samples", mix=[None, "roll-outs"][seed % 2])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(12))
+def test_no_promise_breaks_while_a_panels_workers_drain_in_turn(seed):
+    simulate(seed, workload="rolling", mix="roll-outs")
 
 
 @pytest.mark.slow
@@ -138,3 +188,13 @@ def test_a_seed_replays_exactly_in_another_process():
 @pytest.mark.parametrize(("seed", "mix"), [(6004217, "gentle"), (5004063, "gentle"), (6006191, "outages")])
 def test_an_input_waits_for_a_worker_only_while_its_patience_runs(seed, mix):
     simulate(seed, mix=mix)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_change_of_timing_leaves_a_seed_its_faults(seed, monkeypatch):
+    def faults():
+        return {name: count for name, count in simulate(seed).tally.items() if name.startswith("fault_")}
+
+    usual, delay = faults(), Network.delay
+    monkeypatch.setattr(Network, "delay", lambda self: min(delay(self), delay(self)))
+    assert usual and faults() == usual

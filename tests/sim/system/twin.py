@@ -12,19 +12,22 @@ from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
+import pytest
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tallyhouse import Lead, limits, values
-from tallyhouse.errors import Conflict, JobClosed, TallyhouseError
+from tallyhouse.errors import Conflict, Expired, JobClosed, Stale, TallyhouseError
+from tallyhouse.model.job import JobInfo
 from tallyhouse.model.question import hash_of_input
 from tallyhouse.replica import intake
 from tallyhouse.rounds.leading.closing import stencil
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import decode_entry
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.wire.calls import Submit, SubmitMany, Taken
+from tallyhouse.wire.calls import DescribeJob, PlanTrim, ReadSeals, Submit, SubmitMany, Taken, TrimJob
 from tallyhouse.wire.history import one_by_one
+from tests.rounds.mirror import Mirror
 from tests.sim.system import world as worlds
 from tests.sim.system.clients import Clients
 from tests.sim.system.seams import simulated
@@ -32,12 +35,14 @@ from tests.sim.system.workloads import Workload
 
 SNAPSHOT_SHARE = 0.15  # of entries, before which one begins
 FINISH_SHARE = 0.5  # and before which one that has begun is written, as its thread would
+BACKUP_ENTRIES = 13  # between the passes of a continuous backup, whose jobs must add up to the replica's
 
 MIXED = Workload(
     share=0,
     catalog_share=0,
     drifts=(0.0, 0.01),
-    versions=((None,),),
+    versions=((None,), (None,), ("1", "1", "2")),
+    has_runs=True,
     kinds=("vote", "vote", "collect"),
     late_policies=("auto", "auto", "carry", "refuse"),
     slots=(8, 32, 32),
@@ -53,16 +58,28 @@ MIXED = Workload(
     slow_minority=1e-9,
     fast_s=0.5,
 )
+# Whole batches are answered within one sync, so that their seals are logged in columns.
+INSTANT = MIXED._replace(
+    late_policies=("auto",),
+    slots=(32,),
+    periods_s=(None,),
+    closing_rules=("default",),
+    flaws=(0,),
+    syncs_s=(0.04,),
+    fast_s=0.005,
+)
 
 
 class Twin:
     def __init__(self):
         self.original = self.machine = self.unfinished = None
         self.since = []  # entries, since the unfinished snapshot began
+        self.backup, self.entries = Mirror(), 0
 
     def prepare(self, machine, random):
         if machine is not self.original:
             self.original, self.machine, self.unfinished = machine, None, None
+            self.backup = Mirror()
         if not self.unfinished and (not self.machine or random.random() < SNAPSHOT_SHARE):
             self.unfinished, self.since = snapshot.capture(machine), []
         if self.unfinished and (not self.machine or random.random() < FINISH_SHARE):
@@ -78,6 +95,9 @@ class Twin:
         own, theirs = state_of(self.machine), state_of(self.original)
         for name in own:
             assert own[name] == theirs[name], name
+        self.entries += 1
+        if self.entries % BACKUP_ENTRIES == 0:
+            self.backup.follow(self.original)
 
 
 def plain(answer):
@@ -133,7 +153,9 @@ class MixedWorld(worlds.World):
         random = self.random
         for plan in super().plan_jobs():
             spec = replace(plan.spec, keep=random.choice([None, 0.3, 2.0]), keep_inputs=random.random() < 0.3)
-            if plan.kind == "vote" and random.random() < 0.6:
+            if self.workload is INSTANT and plan.id == 1:
+                spec = replace(spec, keep_values=False, grace=0.0)
+            elif plan.kind == "vote" and random.random() < 0.6:
                 waves = {"wave": random.choice([1, 2]), "until": Lead(random.choice([1, 2]))}
                 spec = replace(spec, fanout=5, close="auto", late="auto", **waves)
             elif random.random() < 0.4:
@@ -150,7 +172,10 @@ class MixedClients(Clients):
         among = range(random.choice([30, 1 << 30]))  # keys that come again, or new ones
         keys = [f"k{number}" for number in random.sample(among, random.choice([1, 5, 20]))]
         size, shared = random.choice([1, 1, 3000]), {"replace": random.random() < 0.5, "owner": b"run"}
-        submits = []
+        submits, dated = [], {}
+        if random.random() < 0.2:  # as an HTTP request with If-Match
+            info = decode(await self._call(DescribeJob(job=self.plan.id)), type=JobInfo)
+            dated = {"seen": info.changes, "seen_round": info.submitted}
         for key in keys:
             data, key = values.encode(random.randbytes(size)), key if random.random() < 0.98 else None
             own = {
@@ -159,8 +184,13 @@ class MixedClients(Clients):
                 "request": random.randbytes(8),
                 "key": key,
             }
-            submits.append(Submit(job=self.plan.id, **own, **shared))
+            submits.append(Submit(job=self.plan.id, **own, **shared, **dated))
         with suppress(Conflict, JobClosed):
+            if random.random() < 0.7:
+                await self._join_run(run := replace(submits[0]))
+                submits = [
+                    replace(each, version=run.version, is_chosen=True, is_backlog=True) for each in submits
+                ]
             taken = decode(await self._call(SubmitMany(job=self.plan.id, submits=submits)), type=Taken)
             self.plan.accepted |= {n: self.world.clock.now for n in taken.answers if isinstance(n, int)}
         await asyncio.sleep(random.choice([0, 0, 0.2]))
@@ -171,10 +201,22 @@ class MixedClients(Clients):
             {"cancel": keys[1:], "running": True, "owner": b"run"},  # as at a timeout
         ]
         if random.random() < 0.7:
-            await self._change(**random.choices(changes, [3, 1, 1, 2])[0])
+            with suppress(Stale):
+                await self._change(**random.choices(changes, [3, 1, 1, 2])[0], **dated)
+        if random.random() < 0.2:
+            await self._trim()
+
+    async def _trim(self):
+        """Once it has returned, no leader gives the last of those seals."""
+        plan = PlanTrim(job=self.plan.id, before_s=self.random.choice([0, 0.5]))
+        last = decode(await self._call(plan))
+        await self._call(TrimJob(job=self.plan.id, last=last))
+        if last:
+            with pytest.raises(Expired):
+                await self._call(ReadSeals(job=self.plan.id, after=last - 1))
 
 
-def simulate_mixed(seed):
+def simulate_mixed(seed, workload=MIXED):
     """Returns what the checked entries held. Memory is so small that large inputs go to disk."""
     with (
         twinned(seed) as held,
@@ -185,7 +227,7 @@ def simulate_mixed(seed):
         patch.object(worlds, "Clients", MixedClients),
         tempfile.TemporaryDirectory(prefix="tallyhouse-sim-", dir=worlds.MEMORY) as folder,
     ):
-        world = MixedWorld(seed, Path(folder), False, MIXED)
+        world = MixedWorld(seed, Path(folder), False, workload)
         try:
             world.run((), "gentle")
         finally:

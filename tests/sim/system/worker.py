@@ -7,7 +7,7 @@ from functools import partial
 from tallyhouse import values
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.wire import worker as wire
-from tallyhouse.wire.frames import HEADER, PROTOCOL, Splitter
+from tallyhouse.wire.frames import PROTOCOL, SEATS_PROTOCOL, Splitter
 from tallyhouse.worker import results
 from tallyhouse.worker.core import PARTING_S, WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dialer, Moved
@@ -48,7 +48,7 @@ class Probe:
 
 
 class Worker(Machine):
-    def __init__(self, world, name):
+    def __init__(self, world, name, tags=None):
         super().__init__(world, name)
         self.process = self.new_process()
         self.random = random = self.process.random
@@ -66,17 +66,20 @@ class Worker(Machine):
         self._retries = random.choice(world.workload.retries) if world.workload.retries else 0
         self._expires = random.random() < 0.5
         self._uplink_bytes_per_s = random.choice(world.workload.uplinks_bytes_per_s)
-        self.seen.workers[name] = slots, zone, version, handlers, tags = Profile(
+        self.seen.workers[name] = slots, zone, version, handlers, tags, takes_several = Profile(
             random.choice(world.workload.slots),
             random.choice(["", "east", "west"]),
             random.choice(world.versions),
             random.choice(world.workload.skills),
-            random.choice(world.workload.tags) if world.workload.tags else (),
+            tags or (random.choice(world.workload.tags) if world.workload.tags else ()),
+            bool(world.workload.seats_each) and random.random() < 0.85,
         )
         self._broken_handler = handlers[0] if random.random() < world.workload.broken_share else None
         offered = [(handler, version) for handler in handlers]
         hello = wire.Hello(protocol=PROTOCOL, token="", name=name, handlers=offered, zone=zone, slots=slots)
         hello.tags = list(tags)
+        if takes_several:
+            hello.notes, hello.up_to = True, SEATS_PROTOCOL
         self.core = WorkerCore(hello, self._welcomed)
         profile = {name: node.address for name, node in world.view.nodes.items()}
         self._relay = random.choice(
@@ -269,7 +272,8 @@ class Worker(Machine):
         """Run those of a frame's tasks that the core has taken."""
         for assignment in assignments:
             work = assignment.work
-            assignment.second = any(other[:2] == work[:2] and other != work for other in self._held)
+            others = sum(other[:2] == work[:2] and other != work for other in self._held)
+            assignment.second = others >= self.seen.workers[self.name].places(self.seen.jobs[work.job].spec)
             task = started.pop(0) if started and self._work(started[0].ticket) == work else None
             if task and not self.on_decline:
                 self._held.add(work)
@@ -323,7 +327,8 @@ class Worker(Machine):
         if work not in self._answers:
             plan = self.seen.jobs[work.job]
             flaws = 1.0 if plan.spec.handler == self._broken_handler else self._flaws
-            self._answers[work] = answer(plan.kind, self.random, flaws, self.world.workload.value_bytes)
+            value_bytes, has_weights = self.world.workload.value_bytes, plan.spec.seats_per_worker > 1
+            self._answers[work] = answer(plan.kind, self.random, flaws, value_bytes, has_weights)
         value, fault = self._answers[work]
         kinds = {"handler_error": wire.ERROR, "abstained": wire.ABSTAINED}
         return results.of_text(kinds[fault], value) if fault in kinds else results.of_value(value)
@@ -336,9 +341,9 @@ class Worker(Machine):
     def _grab(self, tickets, now):
         for at in range(0, len(tickets), wire.TICKET_BYTES):
             ticket = tickets[at : at + wire.TICKET_BYTES]
-            held = self.core.tasks.get(ticket[:8])
-            if held and held.ticket != ticket:
-                task = Task(ticket, held.offer, now)
+            held = [task for task in self.core.tasks.values() if task.ticket[:8] == ticket[:8]]
+            if held and all(task.ticket != ticket for task in held):
+                task = Task(ticket, held[0].offer, now)
                 kind, word, task.blob = self._result(self._work(ticket))
                 task.row = results.pack_row(ticket, kind, word)
                 self._extra.append(task)
@@ -386,7 +391,10 @@ class Worker(Machine):
                 self._note_sent(task)
             if self.random.random() < self.world.resends:
                 self.resend(2)
-            self.end.write(data + self._extra_frames(HEADER.unpack_from(data)[2]))
+            extra = self._extra_frames(self.core._told & 0xFFFF)
+            if extra and self.core._pacer:
+                extra = self.core._pacer.take(extra, self.process.time(), False)
+            self.end.write(data + extra)
             if self.end.sent_by > self.clock.now + UPLOAD_S:
                 self.seen.uploads[self.name].append(Span(self.clock.now, self.end.sent_by))
         self._follow()

@@ -38,6 +38,12 @@ class WorkerFaults:
     def fault_roll_out(self, _):
         self._replace_workers(self._victims(self._a_few), lambda worker: worker.drain())
 
+    def fault_rolling_drain(self, _):
+        """The oldest worker drains, soon after one with the same tags has started."""
+        worker = self.world.workers.pop(0)
+        self.world.add_worker(self.seen.workers[worker.name].tags)
+        self.clock.after(self.random.uniform(0.1, 1.0), worker.drain)
+
     def fault_hand_back(self, _):
         """A worker hands a seat back. The next worker to take it dies, and then the leader does."""
         worker = self.random.choice(self.world.workers)

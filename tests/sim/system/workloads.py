@@ -7,12 +7,17 @@
 - `unlike`, `queued`, `bulky`: As `long`, but beside a job with a short deadline, with one slot for each
   worker, or with large values.
 - `aimed`: Every round needs every worker. One is slow, and faults strike it, its relay or its node.
+- `backlogs`: Only on request: runs of inputs that must wait for their floor, as workers and versions leave.
 - `crowd`: 24 to 64 workers, on up to 12 relays.
 - `whole`: Only on request: no worker fails and none is spare, so every seal must have them all.
 - `throng`, `full`, `overlapping`, `straggling`, `split`: Only on request: up to 250 workers, three kinds of
   round that need every busy or slow worker, and a split of five nodes.
+- `rolling`: Only on request: panels whose rare tag only workers with two tags have, which drain in turn.
 - `judges`: Only on request: votes with panels or waves and often a short patience, by workers that ask to
   retry, abstain and are rolled out, on gateways that gather their news as large ones do.
+- `samples`: Only on request: few workers, of which most take several seats of a round. Votes have weights.
+  One seed in eleven has both, whatever its own kind.
+- `far`, `slow-disks`: Only on request: up to 80 ms of round trip between nodes, or syncs of up to 100 ms.
 
 Each seed also draws its faults from one mix:
 
@@ -32,9 +37,11 @@ from msgspec.structs import replace
 from tallyhouse.aggregates import Collect, Stats, Sum, Vote
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.stopping import Lead
+from tallyhouse.values import Weighted
 from tests.sim.system.seen import Plan
 
 AGGREGATES = {"sum": Sum(), "stats": Stats(lo=0, hi=10), "vote": Vote(["a", "b"]), "collect": Collect()}
+WEIGHTED_VOTE = Vote(["a", "b"], max_weight=1e9)  # so no lead is safe while a seat is missing
 INVALID = {
     "sum": [(math.nan, "not_finite"), ("6", "wrong_type")],
     "stats": [(11, "out_of_range"), (math.inf, "not_finite"), (None, "wrong_type")],
@@ -52,6 +59,8 @@ class Workload(NamedTuple):
     catalog_share: float = 0.3  # of the seeds, that have one and so a live count
     drifts: tuple = (0.0, 0.0, 0.001, 0.001, 0.01, 0.01, 0.01, 0.3)  # the most by which a clock's rate is out
     syncs_s: tuple = (0.001, 0.004, 0.01)
+    sync_spread: float = 0.5  # the share by which one sync may be quicker or slower
+    trips_s: tuple = ()  # the longest between two nodes, if they are far apart
     snapshot_entries: tuple = (15, 50, 20_000)
     faults_s: float = 4.0  # for which faults strike
     fault_gaps_s: tuple = (0.15, 0.4, 1.0, 2.0)
@@ -89,6 +98,7 @@ class Workload(NamedTuple):
     uplinks_bytes_per_s: tuple = (None,)  # of a worker that has no relay
     faults: tuple = ()  # that it has more often than others do
     tags: tuple = ()  # that a worker has
+    tags_in_turn: tuple = ()  # or these, which are not drawn
     panels: tuple = ()  # that a job has in place of a fan-out
     waves: tuple = ()  # of a job with no panel
     retries: tuple = ()  # how often each of a worker's tasks asks to retry
@@ -98,6 +108,8 @@ class Workload(NamedTuple):
     is_aimed: bool = False  # just one worker is slow, and faults strike it, its relay or its node
     is_large: bool = False  # the cluster acts as a large one does, whatever the seed
     backlog: int = 0  # if any, the driver only keeps so many inputs unanswered, and no fault strikes a worker
+    seats_each: tuple = ()  # a job's `seats_per_worker`
+    has_runs: bool = False  # inputs come as those of `enqueue` do
 
 
 LONG = Workload(
@@ -180,6 +192,25 @@ WHOLE = FULL._replace(
     faults_s=10.0,
     fault_gaps_s=(1.0, 2.0, 4.0),
 )
+# Some round is always due, so every failover shows in a seal's time.
+TIMED = Workload(
+    share=0,
+    catalog_share=1.0,
+    drifts=(0.0, 0.001),
+    snapshot_entries=(20_000,),
+    fault_gaps_s=(4.0,),
+    faults_s=6.0,
+    versions=((None,),),
+    jobs=(1,),
+    relays=(0,),
+    slots=(32,),
+    deadlines_s=(2.0,),
+    periods_s=(0.25,),
+    closing_rules=("deadline",),
+    flaws=(0,),
+    sync_spread=0.1,
+)
+SEATS_EACH = 2, 2, 3, 5
 TWO_HANDLERS = (("answer", "review"),) * 4 + (("answer",), ("review",))
 
 WORKLOADS = {
@@ -206,6 +237,20 @@ WORKLOADS = {
         cancel_within_s=0.6,
         bursts=(1, 4),
     ),
+    "backlogs": Workload(
+        share=0,
+        has_runs=True,
+        versions=((None,), ("1",), ("1", "1", "2"), (None, "1")),
+        slots=(1, 2, 8),
+        deadlines_s=(0.6, 1.0, 2.0),
+        periods_s=(None, None, None, 0.4),
+        floors=(0.5, 0.8, 1.0),
+        fanout_shares=(0.25, 0.5, 0.8, 1.0, 1.5),
+        key_share=1.0,
+        bursts=(1, 4),
+        most_rounds=12,
+        faults=("machines_die", "worker_stalls"),
+    ),
     "long": LONG,
     "panels": LONG._replace(
         share=0,
@@ -213,6 +258,22 @@ WORKLOADS = {
         flaws=(0, 0.05, 0.3),
         tags=(("x",), ("x",), ("x",), ("y",), ("y",), ("y",), ("x", "y"), ()),
         panels=({"x": 1, "y": 1}, {"x": 2, "y": 1}, {"x": 2, "y": 4}),
+    ),
+    "rolling": LONG._replace(
+        share=0,
+        workers=(4, 6, 6, 7),
+        jobs=(1, 2),
+        versions=((None,),),
+        slots=(1, 1, 2, 8),
+        deadlines_s=(4.0, 6.0),
+        periods_s=(None, 0.5, 1.0),
+        quorums=(0.9, 1.0),
+        floors=(0.5,),
+        flaws=(0,),
+        fault_gaps_s=(0.3, 0.6),
+        tags_in_turn=(("x", "y"), ("x",)),
+        panels=({"x": 2, "y": 2}, {"x": 3, "y": 3}),
+        faults=("rolling_drain",),
     ),
     "judges": LONG._replace(
         share=0,
@@ -270,11 +331,26 @@ WORKLOADS = {
         uplinks_bytes_per_s=(None, 100_000, 100_000),
         faults=("sent_away", "kill_gateway"),
     ),
+    "samples": LONG._replace(
+        share=0,
+        workers=(1, 2, 3, 4, 6),
+        seats_each=SEATS_EACH,
+        slots=(1, 2, 4, 8, 32),
+        deadlines_s=(2.0, 4.0, 6.0),
+        flaws=(0, 0, 0.3),
+        slow_minority=0.2,
+        fast_s=0.5,
+        tags=(("x",), ("x",), ("y",), ("y",), ("x", "y")),
+        panels=(None, None, None, {"x": 3, "y": 2}, {"x": 4, "y": 6}),
+        retries=(0, 0, 0, 2),
+    ),
     "aimed": AIMED,
     "crowd": CROWD,
     "throng": CROWD._replace(share=0, workers=(150, 250), relays=(0, 24, 24), slow_minority=0.02),
     "full": FULL,
     "whole": WHOLE,
+    "far": TIMED._replace(trips_s=(0.02, 0.05, 0.078, 0.078), syncs_s=(0.001,)),
+    "slow-disks": TIMED._replace(syncs_s=(0.03, 0.06, 0.09, 0.09)),
     "overlapping": FULL._replace(jobs=(1,), relays=(0,), slots=(8,), deadlines_s=(6.0,), periods_s=(0.3,)),
     "straggling": Workload(
         share=0,
@@ -323,23 +399,29 @@ def plan_job(random, workload, number, shard, workers, versions):
         attempts=random.choice(workload.attempts),
         **({} if is_default else {"close": close}),
     )
+    if workload.seats_each:
+        each = random.choice(workload.seats_each)
+        spec = replace(spec, seats_per_worker=each, fanout=spec.fanout * random.randint(1, each))
+        if kind == "vote" and each > 1:
+            spec = replace(spec, aggregate=WEIGHTED_VOTE)
     if workload.panels and (panel := random.choice(workload.panels)):
         spec = replace(spec, fanout=0, panel=panel)
     elif workload.waves and (wave := random.choice(workload.waves)):
         spec = replace(spec, wave=wave, until=Lead(wave), late="refuse")
     if (patience := random.choice(workload.patiences_s)) is not None:
         spec = replace(spec, patience=patience)
-    return Plan(number, shard, kind, spec, {spec.fanout}, patience, bool(workload.backlog))
+    return Plan(number, shard, kind, spec, {spec.fanout}, patience, bool(workload.backlog), workload.has_runs)
 
 
-def answer(kind, random, flaws, value_bytes):
+def answer(kind, random, flaws, value_bytes, has_weights=False):
     """A value, and the reason for which it must be refused, if any."""
     if random.random() < flaws:
         return random.choice([("it broke", "handler_error"), ("no view", "abstained"), *INVALID[kind]])
     if value_bytes:
         return random.randbytes(random.choice(value_bytes)), None
     if kind == "vote":
-        return random.choice("aab"), None
+        ballot = random.choice("aab")
+        return Weighted(ballot, random.randint(1, 4)) if has_weights else ballot, None
     if kind == "stats":
         return random.choice([random.randint(0, 10), random.uniform(0, 10)]), None
     numbers = [random.randint(-(10**6), 10**6), random.uniform(-1, 1) * 1e18, random.getrandbits(70)]

@@ -9,6 +9,7 @@ from random import Random
 from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.model.view import NodeInfo, View
 from tests.sim.clock import Clock
+from tests.sim.hardware import draw_trips
 from tests.sim.system import promises
 from tests.sim.system.clients import Clients, watch_count
 from tests.sim.system.faults import Faults
@@ -19,15 +20,23 @@ from tests.sim.system.seams import simulated
 from tests.sim.system.seen import Seen, Trouble
 from tests.sim.system.trace import tracing
 from tests.sim.system.worker import Worker
-from tests.sim.system.workloads import WORKLOADS, plan_job, workload_of
+from tests.sim.system.workloads import SEATS_EACH, WORKLOADS, plan_job, workload_of
 
 MEMORY = "/dev/shm"  # for the history's SQLite files
 SETTLE_S = 15.0
+NEAR_S = 0.0003  # one way, within a site
+
+
+def has_several_seats(seed):
+    return seed % 11 == 10
 
 
 class World:
     def __init__(self, seed, folder, verbose, workload):
-        self.random = random = Random(seed)
+        self.seed = seed
+        self.random = random = Random(
+            seed
+        )  # draws the cluster and its jobs, and nothing that timing can move
         self.workload = workload_of(random, workload)
         self.versions = random.choice(self.workload.versions)
         self.clock, self.folder, self.verbose = Clock(), folder, verbose
@@ -47,7 +56,7 @@ class World:
             rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
         )
         self.hand_back_s = random.choice([0.5, 5.0])
-        self.network = Network(self.clock, random, self.delay_s)
+        self.network = Network(self.clock, self.stream("network"), self.delay_s)
         names = list(random.choice(self.workload.nodes))
         catalog, shards = (
             names if random.random() < self.workload.catalog_share else [],
@@ -56,13 +65,22 @@ class World:
         groups = list(map(list, self.workload.groups)) or [catalog] + [names] * shards
         names = sorted(set().union(*groups))
         self.view = View(1, {name: NodeInfo(f"{name}:0") for name in names}, groups)
+        if self.workload.trips_s:
+            self.network.delay_s = self.delay_s = NEAR_S
+            self.network.trips_s = draw_trips(self.stream("distances"), names, self.workload.trips_s)
         self.seen = Seen(names, self.drift)
         name = next((name for name, each in WORKLOADS.items() if each is self.workload), "special")
         self.seen.tally[f"seeds_{name}"] = 1
+        if workload is None and has_several_seats(seed):
+            self.workload = self.workload._replace(seats_each=SEATS_EACH)
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
         self.nodes = [Node(self, name, random.choice(self.workload.gateways)) for name in names]
         self.relays = [Relay(self, f"r{number}") for number in range(random.choice(self.workload.relays))]
         self.seen.tally["seeds_with_relays"] = int(bool(self.relays))
+
+    def stream(self, name):
+        """Randomness for one part alone, so that what the others draw does not change what it does."""
+        return Random(f"{self.seed} {name}")
 
     def note(self, text):
         if self.verbose:
@@ -73,8 +91,10 @@ class World:
         """The worker at which faults are aimed, if there is one."""
         return next((worker for worker in self.workers if worker.is_slow and self.workload.is_aimed), None)
 
-    def add_worker(self):
-        self.workers.append(Worker(self, f"w{len(self.seen.workers)}"))
+    def add_worker(self, tags=None):
+        number, in_turn = len(self.seen.workers), self.workload.tags_in_turn
+        tags = tags or (in_turn and in_turn[number % len(in_turn)])
+        self.workers.append(Worker(self, f"w{number}", tags))
 
     def plan_jobs(self):
         shards = len(self.view.groups) - 1
@@ -88,7 +108,7 @@ class World:
     def run(self, only, mix):
         jobs = self._found()
         self.clock.after(self.hand_back_s, self._hand_back)
-        faults, random = Faults(self, only, mix), self.random
+        faults, random = Faults(self, only, mix), self.stream("gaps between faults")
         gap_s, ends = random.choice(self.workload.fault_gaps_s), self.clock.now + self.workload.faults_s
         while self.clock.now < ends:
             self.clock.run(min(random.expovariate(1 / gap_s), gap_s * 1.5, ends - self.clock.now + 1e-6))
@@ -136,7 +156,7 @@ class World:
     def _found(self):
         for node in self.nodes:
             for host in node.hosts.values():
-                host.sync_s = self.sync_s
+                host.sync_s, host.sync_spread = self.sync_s, self.workload.sync_spread
             node.start()
             if self.view.groups[0]:
                 node.front.run(watch_count(self, node))

@@ -58,8 +58,8 @@ class SeatBounds:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._schedule = schedule = ledger.schedule
-        truth, deadline_s = ledger.truth, ledger.job.kind.deadline_s
-        patience = patience_s(deadline_s)
+        truth = ledger.truth
+        patience = patience_s(ledger.job.kind)
         grace = min(patience, LONGEST_GRACE_S)
         unfilled = ledger.seat_in != ledger.tasks["origin"]
         tasks, origin = ledger.tasks[unfilled], ledger.origin[unfilled]
@@ -70,7 +70,7 @@ class SeatBounds:
         ended = failing | (tasks["outcome"] == Code.SECOND_SEAT)
         # A task that came after every failure of its seat is another attempt, and is owed like the first.
         in_hand = (tasks["arrived"] < earliest) & (tasks["arrived"] > _last(keys, tasks["finished"], ended))
-        held = in_hand & ~ended & truth.due[deadline_s].cover(worker, earliest, latest)
+        held = in_hand & ~ended & truth.due[patience].cover(worker, earliest, latest)
         self.held = self._seats(keys[held])  # by a worker that was due
         self.offered = self._seats(keys)
         self.failing = self._seats(keys[failing])
@@ -171,7 +171,7 @@ def check_seats(ledger: Ledger, seals: list[SealRecord], found: Findings) -> Non
         at = seal.round
         where = (
             f"job {ledger.job.number} round {at}, from {schedule.start[at]:.3f} s with a patience of "
-            f"{patience_s(ledger.job.kind.deadline_s):g} s, {seal.status} at {schedule.earliest[at]:.3f} s "
+            f"{patience_s(ledger.job.kind):g} s, {seal.status} at {schedule.earliest[at]:.3f} s "
             f"with {seal.fresh} fresh, {seal.owed} owed ({seal.waiting} waiting, {seal.unknown} unknown), "
             f"{seal.silent} silent, {seal.failed} failed and {seal.unoffered} unoffered"
         )

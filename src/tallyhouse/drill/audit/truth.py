@@ -25,6 +25,7 @@ from tallyhouse.drill.audit.joins import Mask
 from tallyhouse.drill.audit.spans import EDGE_S, Spans, Times, overlap, spells_of
 from tallyhouse.drill.plan import Plan
 from tallyhouse.drill.records import Fault, FleetLog, Interval, Logs, Rows, Troubles
+from tallyhouse.drill.scenario import JobKind
 
 STALE_S = 2.0  # what promise 6 allows
 LONGEST_GRACE_S = 3.0  # of patience, for a worker whose own connection closed, and the least after an outage
@@ -41,9 +42,14 @@ SPELL_NAMES = {
 }
 
 
-def patience_s(deadline_s: float) -> float:
-    """The default, as promise 4 states it. The audit takes no figure from the code that it checks."""
-    return min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
+def patience_s(kind: JobKind) -> float:
+    """The default, as promise 4 states it. The audit takes no figure from the code that it checks.
+
+    A drill submits every input, so only `late="carry"` lets late work join a later round.
+    """
+    deadline_s = kind.deadline_s
+    patience = min(60, max(deadline_s / 10, min(deadline_s - 2, max(3, deadline_s / 4))))
+    return patience if kind.every_s and kind.late == "carry" else max(LONGEST_GRACE_S, patience)
 
 
 def touches(intervals: Iterable[Interval], start: Any, end: Any) -> Mask:
@@ -101,8 +107,7 @@ class Truth:
         self.hung_up, self.draining = Spans(deaths[has_hung_up]), Spans(self._drains)
         relayed = sessions[sessions["kind"] == records.RELAYED]
         self._seen_to_end = deaths[has_hung_up & np.isin(deaths["worker"], relayed["worker"])]
-        deadlines_s = {kind.deadline_s for kind in plan.scenario.jobs}
-        self.due = {deadline_s: self._due(patience_s(deadline_s)) for deadline_s in deadlines_s}
+        self.due = {patience: self._due(patience) for patience in set(map(patience_s, plan.scenario.jobs))}
 
     def _hit(self, sessions: Rows, nodes: NDArray[np.str_]) -> Rows:
         """The parts of sessions whose gateway or relay was not healthy."""

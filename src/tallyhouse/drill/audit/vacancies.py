@@ -11,7 +11,7 @@ import numpy as np
 from tallyhouse.drill.audit.findings import Findings, Vacancy
 from tallyhouse.drill.audit.ledger import Ledger
 from tallyhouse.drill.audit.live import slip_of
-from tallyhouse.drill.audit.truth import STALE_S
+from tallyhouse.drill.audit.truth import STALE_S, patience_s
 from tallyhouse.drill.plan import Plan
 from tallyhouse.model.seal import SealRecord
 
@@ -29,7 +29,7 @@ class Spares:
         matching = np.array([set(kind.needs) <= set(pool.tags) for pool in pools], bool)[pool_of]
         reliable = np.array([pool.error_rate <= RELIABLE for pool in pools], bool)[pool_of]
         window = schedule.earliest, schedule.latest + truth.slack_s, STALE_S + truth.slack_s
-        self._least = truth.due[kind.deadline_s].count(*window, matching & reliable)
+        self._least = truth.due[patience_s(kind)].count(*window, matching & reliable)
         self._most = matching.sum() - truth.gone.count(*window, matching)
 
     def check(self, seal: SealRecord, where: str, in_trouble: bool, found: Findings) -> None:

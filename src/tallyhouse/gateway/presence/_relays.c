@@ -14,12 +14,14 @@
 #define TELL_TAKEN_BYTES (256 << 10) /* of bulky values, that are worth a pulse of their own */
 #define LONGEST_TRANSIT_S 0.5
 #define LATE_S 0.3 /* past a promise. One that is kept little later takes live workers out of the count. */
+#define HELD_UP_S 0.05 /* in the network, beyond the usual, which shows a queue or a loss, */
+#define CUT_OFF_S 1.5 /* up to this. Later frames are from a machine that was cut off or frozen. */
 #define TRANSIT_GAIN 0.002 /* of a longer round trip. A shorter one is believed at once. */
 #define LEAD_RISE_S 0.0004 /* for a STATE that was sent in time, and missed a read, */
 #define LEAD_FALL_S 0.00002 /* and for any other */
 
 typedef struct {
-    double transit, lead, promised, arrived, arrived_late, written, pulse_by, free_at, held_at;
+    double transit, lead, promised, news_at, held_up_at, arrived, arrived_late, written, pulse_by, free_at, held_at;
     uint64_t held, taken, told_taken;
     uint16_t connection, top;
     uint8_t busy, has_arrived;
@@ -33,7 +35,7 @@ typedef struct {
     size_t connections;
     uint16_t *done, *received;
     uint8_t *leaving, *flags;
-    double *heard, read_before, now;
+    double *heard, read_until, read_before, now;
     int has_news;
 } Intake;
 
@@ -49,6 +51,9 @@ static const char *take_state(Intake *intake, Link *link, const Members *members
     int has_missed = head.stamp + link->lead < intake->read_before;
     link->lead = fmin(fmax(link->lead + (has_missed ? LEAD_RISE_S : -LEAD_FALL_S), 0), link->transit);
     double sent = fmin(head.stamp, intake->now); /* or a little later */
+    link->news_at = sent + link->transit;
+    double held_up = intake->read_until - link->news_at; /* at least, since it had not come by then */
+    if (held_up > HELD_UP_S && held_up < CUT_OFF_S) link->held_up_at = intake->now;
     /* An empty report has no news that could be old, and a thawed relay's first stamps are early. */
     link->promised = (header.count ? sent + link->transit : intake->now) + head.within;
     link->busy = head.busy != 0;
@@ -103,9 +108,9 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
 static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(link_at); BORROWED(links); BORROWED(members);
     BORROWED(done); BORROWED(received); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
-    double read_before, now;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*dd", &table, &data, &between_frames, &link_at, &links, &members,
-                          &done, &received, &leaving, &flags, &heard, &read_before, &now))
+    double read_until, read_before, now;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*y*w*w*w*w*w*ddd", &table, &data, &between_frames, &link_at, &links, &members,
+                          &done, &received, &leaving, &flags, &heard, &read_until, &read_before, &now))
         return NULL;
     size_t connections = COUNT(link_at, uint16_t);
     REQUIRE(COUNT(done, uint16_t) == connections && received.len == done.len && COUNT(heard, double) == connections);
@@ -117,7 +122,7 @@ static PyObject *parse(PyObject *module, PyObject *args) {
     OWNED faults = PyDict_New();
     if (!blobs || !others || !faults) return NULL;
     reserve(&sent, Py_MIN(data.len, USUAL_READ_BYTES) / 2); /* which it doubles */
-    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, read_before, now};
+    Intake intake = {&sent, blobs, connections, done.buf, received.buf, leaving.buf, flags.buf, heard.buf, read_until, read_before, now};
     for (size_t index = 0; index < COUNT(table, Span); index++) {
         Span span = AT(table, Span, index);
         REQUIRE(is_within(span, connections, data.len));

@@ -20,6 +20,7 @@ def parse(
     leaving: Column,
     flags: Column,
     heard: Column,
+    read_until: float,
     read_before: float,
     now: float,
     /,

@@ -178,6 +178,33 @@ static PyObject *tally(PyObject *module, PyObject *args) {
                          tuple_of(held, held_count, 0), (long long)capacity);
 }
 
+static PyObject *able_ids(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(workers);
+    if (!PyArg_ParseTuple(args, "O&y*", to_table, &table, &workers)) return NULL;
+    REQUIRE(workers.len <= CONNECTIONS);
+    BUFFER(ids);
+    for (Py_ssize_t at = 0; at < workers.len; at++)
+        if (AT(workers, uint8_t, at) && is_able(table, at)) append(&ids, &table->worker[at], sizeof(uint64_t));
+    return Py_BuildValue("y#", BYTES(ids));
+}
+
+typedef struct PACKED { uint64_t worker; double since; } Away;
+
+static PyObject *out_of_reach(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(workers);
+    if (!PyArg_ParseTuple(args, "O&y*", to_table, &table, &workers)) return NULL;
+    REQUIRE(workers.len <= CONNECTIONS);
+    BUFFER(rows);
+    for (Py_ssize_t at = 0; at < workers.len; at++) {
+        if (!AT(workers, uint8_t, at) || !table->worker[at] || is_able(table, at)) continue;
+        bool is_draining = table->leaving[at] && !table->moving[at];
+        if (!is_draining) append(&rows, &(Away){table->worker[at], table->reached_at[at]}, sizeof(Away));
+    }
+    return Py_BuildValue("y#", BYTES(rows));
+}
+
 static PyObject *gained(PyObject *module, PyObject *args) {
     Table *table;
     size_t top;
@@ -207,9 +234,9 @@ static PyObject *call_rolls(PyObject *module, PyObject *args) {
     Table *table;
     size_t top;
     BORROWED(places); BORROWED(workers);
-    double looked, now, pause_s, gone_s, prompt_s[2], ages[QUIET] = {0};
-    if (!PyArg_ParseTuple(args, "O&O&w*w*dd(dddd)", to_table, &table, to_top, &top, &places, &workers, &looked, &now, &pause_s,
-                          &gone_s, &prompt_s[0], &prompt_s[1]))
+    double looked, now, pause_s, spared_s, gone_s, prompt_s[2], ages[QUIET] = {0};
+    if (!PyArg_ParseTuple(args, "O&O&w*w*dd(ddddd)", to_table, &table, to_top, &top, &places, &workers, &looked, &now, &pause_s,
+                          &spared_s, &gone_s, &prompt_s[0], &prompt_s[1]))
         return NULL;
     REQUIRE(top <= (size_t)places.len && top <= COUNT(workers, uint64_t));
     BUFFER(direct_joined); BUFFER(direct_left); BUFFER(relayed_joined); BUFFER(relayed_left);
@@ -217,7 +244,8 @@ static PyObject *call_rolls(PyObject *module, PyObject *args) {
     for (size_t at = 0; at < top; at++) {
         bool is_relayed = table->is_relayed[at];
         double silence_s = looked - table->heard[at], age = now - table->heard[at] + table->heard_within[at];
-        bool is_listed = (table->live[at] || (table->ready[at] && !is_relayed && silence_s < pause_s)) && age < gone_s;
+        bool is_spared = table->ready[at] && !is_relayed && silence_s < pause_s && age < spared_s;
+        bool is_listed = (table->live[at] || is_spared) && age < gone_s;
         uint8_t was = AT(places, uint8_t, at), place = !is_listed ? UNLISTED : silence_s > prompt_s[is_relayed] ? QUIET : DIRECT + is_relayed;
         uint64_t before = AT(workers, uint64_t, at), after = is_listed * table->worker[at];
         if (place == QUIET) append(&quiet, &(Quiet){after, age}, sizeof(Quiet));
@@ -264,6 +292,8 @@ static PyMethodDef functions[] = {
     {"links_of", links_of, METH_VARARGS, NULL},
     {"room", room, METH_VARARGS, NULL},
     {"tally", tally, METH_VARARGS, NULL},
+    {"able_ids", able_ids, METH_VARARGS, NULL},
+    {"out_of_reach", out_of_reach, METH_VARARGS, NULL},
     {"gained", gained, METH_VARARGS, NULL},
     {"call_rolls", call_rolls, METH_VARARGS, NULL},
     {"count_pools", count_pools, METH_VARARGS, NULL},

@@ -48,6 +48,12 @@ def tally(
     given, room, zones, unheard and held. The last counts only those that may be busy past `soonest`.
     """
 
+def able_ids(table: Table, workers: Column, /) -> bytes:
+    """Of the able ones in a mask, in 64 bits."""
+
+def out_of_reach(table: Table, workers: Column, /) -> bytes:
+    """An AWAY row for each one in a mask that is neither able nor draining."""
+
 def gained(table: Table, top: int, counted: Column, is_count: bool, /) -> list[int]:
     """The connections of able workers whose ids `counted` lacks. If `is_count`, it then has just the able."""
 
@@ -58,13 +64,13 @@ def call_rolls(
     workers: Column,
     looked: float,
     now: float,
-    limits_s: tuple[float, float, float, float],
+    limits_s: tuple[float, float, float, float, float],
     /,
 ) -> tuple[tuple[bytes, bytes, float], tuple[bytes, bytes, float], bytes, bytes, bytes]:
     """The direct and the relayed RollChange, the QUIET rows, and the ids of the newly listed and unlisted.
 
     It keeps in `places` and `workers` what the last census had. A place is 0 unless its worker is listed.
-    `limits_s` are census.py's pause, GONE_S, PROMPT_S and RELAYED_PROMPT_S.
+    `limits_s` are census.py's pause, SPARED_S, GONE_S, PROMPT_S and RELAYED_PROMPT_S.
     """
 
 def count_pools(table: Table, listed: Column, unbenched: Column, pools: Column, teams: Column, /) -> None:

@@ -12,10 +12,11 @@ from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Kind, Roster
 from tallyhouse.liveness.detector import CAP_S
 from tallyhouse.timers import GATEWAY_SILENT_S
-from tallyhouse.wire.census import MOVER, UNHEARD_S, WORKER_ID, KindChange, LiveWorkers, RollChange
+from tallyhouse.wire.census import CENSUS_S, MOVER, UNHEARD_S, WORKER_ID, KindChange, LiveWorkers, RollChange
 
 PAUSE_S = 0.5  # of silence, through which a direct worker stays in the count even if it is judged silent
 LOSSY_PAUSE_S = 1.65  # while packets are being lost: a beat, and then three resends by TCP
+SPARED_S = UNHEARD_S - CENSUS_S  # but only while it counts until the next census, or it would be in doubt
 PROMPT_S = 0.35  # a direct worker that was heard this lately has missed no beat,
 RELAYED_PROMPT_S = 0.6  # and nor has one whose relay has yet to report
 GONE_S = UNHEARD_S + GATEWAY_SILENT_S  # news this old is from before a freeze, which the worker has left
@@ -55,15 +56,17 @@ class CensusTaker:
         self._roster, self._leases, self._relays = roster, leases, relays
         # By connection, as of the last census: its place in that, and its worker if it was listed.
         self._places, self._workers = np.zeros(len(roster.worker), "u1"), np.zeros_like(roster.worker)
+        self._pools = np.zeros_like(roster.pool)  # and that worker's kind
         self._kinds = _Kinds()
 
     def take(self, looked: float, now: float) -> LiveWorkers:
         """`looked` is when the workers were last judged."""
         roster = self._roster
-        pause_s = CAP_S if roster.detector.current_at < looked else PAUSE_S  # it dates frames early then
+        is_blind = roster.detector.current_at < looked  # it dates frames early then
+        pause_s = CAP_S if is_blind else PAUSE_S
         if roster.detector.lossy_at > looked - LOSSY_PAUSE_S:
             pause_s = LOSSY_PAUSE_S
-        limits_s = pause_s, GONE_S, PROMPT_S, RELAYED_PROMPT_S
+        limits_s = pause_s, GONE_S if is_blind else SPARED_S, GONE_S, PROMPT_S, RELAYED_PROMPT_S
         direct, relayed, quiet, joined, left = _scans.call_rolls(
             roster.table, roster.top, self._places, self._workers, looked, now, limits_s
         )
@@ -75,7 +78,7 @@ class CensusTaker:
             quiet=quiet,
             movers=self._movers(now),
             unjudged=self._relays.unjudged(now).tobytes(),
-            kinds=self._kinds.call(roster, joined, left, now),
+            kinds=self._kinds.call(roster, joined + self._of_new_kinds(), left, now),
         )
         roster.describe(census, self._places[: roster.top])
         self._relays.describe(census, now)
@@ -86,6 +89,14 @@ class CensusTaker:
         direct = RollChange(self._workers[self._places == _DIRECT].tobytes(), b"", census.direct_roll.age)
         relayed = RollChange(self._workers[self._places == _RELAYED].tobytes(), b"", census.relayed_roll.age)
         return replace(census, direct_roll=direct, relayed_roll=relayed, kinds=self._kinds.whole())
+
+    def _of_new_kinds(self) -> bytes:
+        """One that is back between two censuses, as with another team's token, may have stayed listed."""
+        pools = self._roster.pool[: self._roster.top]
+        changed = np.flatnonzero(pools != self._pools[: len(pools)])
+        self._pools[changed] = pools[changed]
+        workers = self._workers[changed]
+        return np.asarray(workers[workers != 0], WORKER_ID).tobytes()
 
     def _movers(self, now: float) -> bytes:
         movers = [each for each in self._leases.movers(now) if now - each.heard < GONE_S]
@@ -101,5 +112,5 @@ def _by_kind(joined: dict[int, Kind], left: dict[int, Kind]) -> list[KindChange]
         KindChange(
             handlers, tags, np.array(came, WORKER_ID).tobytes(), np.array(went, WORKER_ID).tobytes(), team
         )
-        for (handlers, tags, team), (came, went) in changes.items()
+        for (handlers, tags, team, _), (came, went) in changes.items()
     ]

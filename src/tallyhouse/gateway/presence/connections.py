@@ -12,6 +12,7 @@ from msgspec.msgpack import Decoder, encode
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway.outbox import Outbox
+from tallyhouse.gateway.presence.congestion import LAG_S
 from tallyhouse.gateway.presence.hellos import read_hellos
 from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
@@ -22,7 +23,7 @@ from tallyhouse.gateway.presence.uploads import Uploads
 from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.frames import PROTOCOL, TIMED_PROTOCOL, check_protocol, decode, frame
+from tallyhouse.wire.frames import BUDGET_PROTOCOL, PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, OLDEST_RELAY_PROTOCOL, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
@@ -71,6 +72,7 @@ class Connections:
         self._leases, self._relays, self._authorize = leases, relays, authorize
         self._nodes: dict[str, str] = {}
         self._former: dict[str, list[str]] = {}
+        self._has_store = False
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._came: dict[int, float] = {}  # and the earliest at which it may have reached this machine
         self._identities: dict[int, bytes] = {}
@@ -109,12 +111,7 @@ class Connections:
         if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
             self._roster.moving[old] = True
             self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
-        for connection, (_, hello) in list(arrivals.items()):
-            try:
-                self.room.take(connection, hello.token, self._relays.is_relayed.item(connection))
-            except Overloaded as error:
-                del arrivals[connection]
-                self.reject(connection, error)
+        self._make_room(arrivals)
         connections = np.array(list(arrivals), np.intp)
         if not arrivals:
             return connections
@@ -132,6 +129,19 @@ class Connections:
         self._welcome(list(arrivals), now)
         self.greeted += len(arrivals)
         return connections
+
+    def _make_room(self, arrivals: dict[int, tuple[int, Hello]]) -> None:
+        """Rejects and removes those that their teams have no room for."""
+        is_relayed, tokens = self._relays.is_relayed, {hello.token for _, hello in arrivals.values()}
+        is_crowd = len(tokens) == 1 and is_relayed[list(arrivals)].all()
+        if is_crowd and self.room.take_relayed(list(arrivals), *tokens):
+            return
+        for connection, (_, hello) in list(arrivals.items()):
+            try:
+                self.room.take(connection, hello.token, is_relayed.item(connection))
+            except Overloaded as error:
+                del arrivals[connection]
+                self.reject(connection, error)
 
     def reject(self, connection: int, error: TallyhouseError) -> None:
         self.reject_all([connection], error)
@@ -154,9 +164,9 @@ class Connections:
     ) -> None:
         """`since` is when these workers' relay was lost, if it was."""
         closed = [connection for connection in dict.fromkeys(connections) if connection in self.streams]
+        self.room.give_back(closed)
         for connection in closed:
             self.streams.close(connection)
-            self.room.give_back(connection)
             self._identities.pop(connection, None)
             if self._strangers.pop(connection, None) is not None:
                 waited_s = self.opened_until - self._came.pop(connection)
@@ -168,24 +178,30 @@ class Connections:
             for link in [connection for connection in closed if connection in self._relays.hellos]:
                 self._close_link(link)
 
-    def set_nodes(self, nodes: dict[str, str], former: dict[str, list[str]] | None = None) -> None:
+    def set_nodes(
+        self, nodes: dict[str, str], former: dict[str, list[str]] | None = None, has_store: bool = False
+    ) -> None:
         """Also drops workers and relays whose tokens are no longer good."""
         self._former = former or {}
-        if nodes != self._nodes:
-            self._nodes, self._unwelcomed = nodes, list(self._identities)
+        if (nodes, has_store) != (self._nodes, self._has_store):
+            self._nodes, self._has_store, self._unwelcomed = nodes, has_store, list(self._identities)
             for connection in self._relays.hellos:
                 self._welcome_link(connection)
         self._welcomes.cache_clear()
-        hellos: dict[int, Hello | LinkHello] = {**self._roster.hellos, **self._relays.hellos}
         refusals = {}
-        for token in {hello.token for hello in hellos.values()}:
+        for token in self.tokens():
             try:
                 self._authorize(token)
             except TallyhouseError as error:
                 refusals[token] = error
         for theirs in self._roster.hellos, self._relays.hellos:
             for token, refusal in refusals.items():
-                self.reject_all([number for number in theirs if hellos[number].token == token], refusal)
+                self.reject_all([number for number in theirs if theirs[number].token == token], refusal)
+
+    def tokens(self) -> set[str]:
+        """Those of its workers and relays."""
+        workers, relays = self._roster.hellos.values(), self._relays.hellos.values()
+        return {hello.token for hello in workers} | {hello.token for hello in relays}
 
     def move(self, connection: int, nodes: list[str], now: float) -> None:
         """Send a worker to one of these nodes, or to any other if there are none."""
@@ -221,7 +237,8 @@ class Connections:
         for connection in self._relays.silent_links(now - LINK_SILENT_S):
             self.reject(connection, Unavailable("nothing was heard for too long"))
         for connection, told in list(self._moved_links.items()):
-            if now - told > LINK_MOVE_S:
+            is_silent = self._relays.lost_since(connection) + LAG_S < now
+            if now - told > LINK_MOVE_S and (self.shut or not is_silent):  # see rebalancer.py
                 self.reject(connection, Unavailable("this relay was asked to move"))
         for connection in list(self._relays.hellos) if self.shut else ():
             if not len(self._relays.members(connection)):  # so that no relay switches to it
@@ -329,7 +346,7 @@ class Connections:
         frames = {}
         for connection in connections:
             identity, hello = identities[connection], hellos[connection]
-            protocol = min(hello.up_to, TIMED_PROTOCOL) if is_paced.item(connection) else PROTOCOL
+            protocol = min(hello.up_to, BUDGET_PROTOCOL) if is_paced.item(connection) else PROTOCOL
             head, middle, tail = self._welcomes(hello.notes, protocol)
             frames[connection] = b"".join((head, identity, middle, identity[:8], tail))
         self._outbox.send(frames, now)
@@ -339,7 +356,7 @@ class Connections:
         blank = b"\xff" * IDENTITY_BYTES
         welcome = Welcome(identity=blank, worker=2**64 - 1, node=self._node, nodes=self._nodes)
         welcome.former, welcome.notes, welcome.echoes = self._former, notes, True
-        welcome.protocol = protocol
+        welcome.protocol, welcome.store = protocol, self._has_store
         head, rest = frame(WELCOME, encode(welcome)).split(blank, 1)
         middle, tail = rest.split(blank[:8], 1)
         return head, middle, tail

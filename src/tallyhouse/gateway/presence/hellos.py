@@ -13,7 +13,7 @@ from tallyhouse.model.job import check_name
 from tallyhouse.wire.frames import PROTOCOL, check_protocol, decode
 from tallyhouse.wire.worker import UNANSWERED_ROWS, Hello
 
-kind_of = attrgetter("handlers", "tags", "token")
+kind_of = attrgetter("handlers", "tags", "token", "up_to", "notes")
 
 _NAMED = "a tag, handler, version or zone"
 _hello = Decoder(Hello)
@@ -26,7 +26,7 @@ def read_hellos(payloads: Sequence[bytes], authorize: Callable[[str], object]) -
         hellos, models = _comings.decode_hellos(tuple(payloads), _decode)
     except UnicodeDecodeError as error:
         raise ProtocolError(f"bad message: {error}") from None
-    for (handlers, tags, token), _ in groupby(models, kind_of):
+    for (handlers, tags, token, *_), _ in groupby(models, kind_of):
         authorize(token)
         _check_kind(handlers, tags)
     names = sorted([hello.name for hello in hellos], key=len)

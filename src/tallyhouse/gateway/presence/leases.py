@@ -5,7 +5,7 @@ to seats when a worker falls silent, returns, moves or leaves: only the lease's 
 
     live     its connection is open, and the detector hears it
     silent   its connection is open, and the detector does not
-    missed   it cannot be judged: its relay is behind, or it is unheard on a link that keeps filling up
+    missed   it cannot be judged: its relay is behind
     closed   its connection has ended, for one of the causes below
 
 A closed connection is seldom evidence of a death, since the worker may be on its way to another gateway. The
@@ -48,7 +48,6 @@ GRACED = Cause.OWN, Cause.EXCUSED
 
 class Closing(Struct, frozen=True, gc=False):
     cause: Cause
-    since: float
     is_own: bool = False  # the worker's end closed it, even if its silence came first
     is_draining: bool = False
 
@@ -69,6 +68,7 @@ class _Party(Struct, gc=False):
     """Workers of one kind whose connections closed alike."""
 
     closing: Closing
+    since: float
     kind: Kind
     members: list[_Gone]
 
@@ -86,11 +86,12 @@ class Leases:
         self.missed_since = column("missed_since", math.inf)  # finite where the roster's `unsure` is set
         self.is_behind = column("is_behind")  # the same workers, and those that have been missed for longer
         self.reached_at = column("reached_at")  # of those that are not able: when each went out of reach
-        # By lease, as of the last review, each with the last task that its worker had.
-        self.closings: dict[int, tuple[float, Closing]] = {}
+        # By lease, as of the last review, each with the last task that its worker had, and when it closed.
+        self.closings: dict[int, tuple[float, float, Closing]] = {}
         self.absent: dict[Cause, Counter[Kind]] = {cause: Counter() for cause in (*GRACED, Cause.SILENCE)}
         self.leavers = Leavers()
-        self.excused_since = -math.inf  # the latest start of a grace
+        self.excused_since = -math.inf  # the latest start of a grace,
+        self.sent_away_at = -math.inf  # and of one whose connection has closed
         self.silent_since = -math.inf  # the latest last frame of any worker that has been judged silent
         self.revived_at = -math.inf  # and the latest that any had come back, from a silence or elsewhere
         self.excuse_until = -math.inf  # the owner sets it after a stall, which workers may have left it for
@@ -132,10 +133,9 @@ class Leases:
         groups = _comings.close_leases(self._roster.table, connections, self._reviewed - BEAT_S, since)
         for (is_silent, missed_since, is_draining, _), members in groups.items():
             why = Cause.SILENCE if is_silent and cause is not Cause.DEATH else cause
-            closing = Closing(why, missed_since, cause is Cause.OWN, is_draining)
-            self._just_closed.append(
-                _Party(closing, self._roster.kinds[connections_of(members[0][0])], members)
-            )
+            closing = Closing(why, cause is Cause.OWN, is_draining)
+            kind = self._roster.kinds[connections_of(members[0][0])]
+            self._just_closed.append(_Party(closing, missed_since, kind, members))
 
     def note_lag(self, lost_since: Column | None, now: float) -> None:
         """Take a column such as `Relays.judge` returns. This sets the roster's `unsure`."""
@@ -163,11 +163,10 @@ class Leases:
             self._is_stirred[roster.benching.changed_since(self._bench_reviews)] = True
             self._bench_reviews = roster.benching.reviews
         self._reviewed = now
-        stalled_until = self.excuse_until - GATEWAY_SILENT_S  # the detector dates frames read then too early
         were_live, are_live, draining, silent_since, revived_at = _scans.review(
-            roster.table, roster.top, stalled_until, now
+            roster.table, roster.top, self.stalled_until, now
         )
-        self.silent_since = max(self.silent_since, stalled_until, silent_since)
+        self.silent_since = max(self.silent_since, self.stalled_until, silent_since)
         self.revived_at = max(self.revived_at, revived_at)
         self._note_gaps(were_live - are_live, are_live - were_live, now)
         self._forget_closings(now)
@@ -193,12 +192,10 @@ class Leases:
         """`Roster.able`, as of the last review."""
         return self._able[: self._roster.top]
 
-    def last_frame(self, leases: bytes) -> float:
-        """As `silent_since`, of these open leases that are not live."""
-        connections = connections_of(np.frombuffer(leases, "i8"))
-        heard, reached_at = self._roster.detector.heard.take(connections), self.reached_at.take(connections)
-        latest: float = max(self.excuse_until - GATEWAY_SILENT_S, *heard.tolist(), *reached_at.tolist())
-        return latest
+    @property
+    def stalled_until(self) -> float:
+        """The detector dates frames that were read by then too early."""
+        return self.excuse_until - GATEWAY_SILENT_S
 
     def movers(self, now: float) -> list[Mover]:
         """Those that lately left through the cluster's doing. A slow gateway may not have listed them yet."""
@@ -231,32 +228,34 @@ class Leases:
         closed, in_grace = set[int](), set[int]()
         for party in parties:
             cause, kind, members = self._cause(party, now), party.kind, party.members
-            closing = replace(party.closing, cause=cause, since=min(party.closing.since, now))
+            closing = replace(party.closing, cause=cause)
+            since = min(party.since, now)
             least = math.inf if cause is Cause.DEATH else -math.inf  # one that has ended had all its tasks
-            closings = {lease: (max(had, least), closing) for lease, had, _, _, _ in members}
+            closings = {lease: (max(had, least), since, closing) for lease, had, _, _, _ in members}
             self.closings |= closings
             self._forget_at.append((now + KEPT_S, list(closings)))
             closed.update(closings)
             in_grace.update(closings if cause in GRACED else ())
             if cause is Cause.EXCUSED:
-                self.excused_since = max(self.excused_since, closing.since)
+                self.excused_since = max(self.excused_since, since)
+                self.sent_away_at = max(self.sent_away_at, since)
             if cause is Cause.SILENCE:
                 party.members = [each for each in members if each[-1] + RECONNECT_S >= now - KEPT_S]
-            if cause in self.absent and party.members:
+            may_be_back = cause is Cause.EXCUSED or not closing.is_draining
+            if cause in self.absent and party.members and may_be_back:
                 self._absentees[cause].append((now + (RECONNECT_S if cause is Cause.OWN else KEPT_S), party))
                 self.absent[cause][kind] += len(party.members)
             for _, _, worker, _, heard in members:
-                self._note_leaver(closing, kind, worker, heard, now)
+                self._note_leaver(closing, kind, worker, heard if cause is Cause.SILENCE else since, now)
         return closed, in_grace
 
-    def _note_leaver(self, closing: Closing, kind: Kind, worker: int, heard: float, now: float) -> None:
+    def _note_leaver(self, closing: Closing, kind: Kind, worker: int, since: float, now: float) -> None:
         """It is kept for twice the patience, whose clock may stand still meanwhile."""
         if closing.cause is Cause.DEATH or closing.is_draining:
             self.leavers.discard(worker, kind)
             return
         has_hung_up = closing.is_own and closing.cause is not Cause.EXCUSED
         kept_s = LONGEST_GRACE_S if has_hung_up else 2 * self.leavers.patience + KEPT_S
-        since = heard if closing.cause is Cause.SILENCE else closing.since
         self.leavers.add(worker, kind, since, now + kept_s)
 
     def _forget_closings(self, now: float) -> None:

@@ -1,9 +1,11 @@
 """Sends workers to other gateways: a few at a time to even out the load, or all when this one is closing.
 
 A node's fair share of the workers is in proportion to its speed.
-The workers of a relay move together, by asking the relay to.
+The workers of a relay move together, by asking the relay to. Relays also move to mix zones: see zone_mix.py.
+A silent relay is not moved for balance: closing its link would strand its workers, which may well be dead.
 """
 
+import math
 import random
 from collections.abc import Mapping
 from statistics import fmean
@@ -13,6 +15,7 @@ import numpy as np
 from tallyhouse.gateway.presence.connections import Connections
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
+from tallyhouse.gateway.presence.zone_mix import ZoneMix
 from tallyhouse.wire.columns import true_at
 
 UNEVEN = 0.1  # of its fair share; a node or gateway that leads the emptiest by more gives some workers up
@@ -34,10 +37,11 @@ class Rebalancer:
         self.slowness: Mapping[str, float] = {}  # the view's
         self._lead = 0.0  # workers, over the emptiest of those that it is compared with
         self._targets: dict[str, float] = {}  # nodes to move workers to, with weights
+        self._zone: str | None = None  # whose workers should be those that move
         self._moves_per_s = self._moves_due = self._looked = 0.0
         self._greeted = 0  # at the last count
 
-    def balance(self, workers: dict[str, list[int]]) -> None:
+    def balance(self, workers: dict[str, list[int]], zones: dict[str, dict[str, int]] | None = None) -> None:
         """Move this node's excess to emptier nodes, or else this gateway's to the others on its node."""
         live = int(np.count_nonzero(self._roster.live))
         self._relays.budget.share(live, workers.get(self._node, ()))
@@ -51,6 +55,9 @@ class Rebalancer:
             self._moves_per_s = 0.0
             return
         excess = self._compare_nodes({node: sum(counts) for node, counts in workers.items()})
+        self._zone = None
+        if zones:
+            excess = self._mix_zones(ZoneMix(zones), excess, sum(workers[self._node]))
         if not excess:  # a gateway that has restarted is dealt only new connections
             siblings = workers[self._node]
             self._targets, self._lead = {self._node: 1.0}, live - min(siblings)
@@ -78,7 +85,10 @@ class Rebalancer:
             return
         movable = true_at(roster.worker[: roster.top] != 0)
         if not self._connections.shut:
-            movable = movable[roster.live[movable] & ~roster.leaving[movable]]
+            movable = movable[roster.able()[movable]]
+            if self._zone is not None:
+                zone = roster.zones.index(self._zone) if self._zone in roster.zones else -1
+                movable = movable[roster.zone[movable].astype(int) == zone]
         for connection in self._rng.sample(movable.tolist(), min(len(movable), int(self._moves_due))):
             if self._moves_due < 1:
                 return
@@ -97,6 +107,23 @@ class Rebalancer:
         self._targets = {node: -extra for node, extra in over.items() if extra < 0}
         self._lead = over[self._node] - min(over.values())
         return _excess(totals[self._node], each * speeds[self._node], self._lead, UNEVEN_LEAST)
+
+    def _mix_zones(self, mix: ZoneMix, excess: float, workers: int) -> float:
+        """Narrows the moves to one target and one zone. Returns the excess, which a zone may be alone."""
+        if excess and (targets := self._pick_target()):
+            zone = mix.to_spare(self._node, targets[0], self._rng)
+            roster = self._roster
+            if zone in roster.zones and roster.live[roster.zone == roster.zones.index(zone)].any():
+                self._targets, self._zone = {targets[0]: 1.0}, zone
+        elif (move := mix.needed(self._node, self.slowness)) and move.lead > self._least_lead():
+            self._targets, self._zone, self._lead = {move.node: 1.0}, move.zone, move.lead
+            return move.lead / 2 / max(1, workers)
+        return excess
+
+    def _least_lead(self) -> float:
+        """By which moving one of its relays, as they are on average, would help."""
+        relays = len(self._relays.carriers(self._roster.live[: self._roster.top]))
+        return RELAY_LEAD * self._relays.carried / relays if relays else math.inf
 
     def _move_with_relay(self, member: int, now: float) -> int:
         """Returns the moves that this counts as.

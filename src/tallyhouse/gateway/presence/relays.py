@@ -17,6 +17,7 @@ import numpy as np
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError
 from tallyhouse.gateway.presence import _relays, _scans
+from tallyhouse.gateway.presence.congestion import LAG_S, Congestion
 from tallyhouse.gateway.presence.packets import Budget, Senders
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.tickets import Tickets
@@ -31,7 +32,6 @@ from tallyhouse.wire.mesh import TICK_S
 from tallyhouse.wire.numbers import Numbers
 from tallyhouse.wire.spans import Spans
 
-LAG_S = 0.1  # past the time that a relay promised, its link lags
 # A gateway that has lately been late with its pulses promises less, or its relays would all leave it, and the
 # greetings would make the next one late too.
 USUAL_LATENESS_S = 0.03
@@ -42,7 +42,6 @@ JOINING_S = 1.0  # of the 2 s in which a new worker must enter the live count
 STRAY_S = 30.0  # since a direct worker reconnected
 STRAY_SHARE = 0.25  # of the workers, at most, so that the others are not overworked
 OVERDUE_S = 0.55  # since a relayed worker's last known frame: a beat, and the longest between two STATEs
-LATE_SHARE = 0.1  # of the links that lag. Among hundreds of relays, one is always late for its own reasons.
 PLAN_S = 0.1  # between two reviews of the spacing
 LAG_SHOWN_S = 10.0  # for which a census names a relay that has lagged, so that an operator can see it
 REUSED = "a relay must send LEAVE before it uses a number again"
@@ -52,6 +51,8 @@ LINK = np.dtype(
         ("transit", "f8"),  # the round trip, when nothing holds a frame up
         ("lead", "f8"),  # the same without the wait to be read: how long before a tick results must leave
         ("promised", "f8"),  # when the next STATE is due
+        ("news_at", "f8"),  # when the last would have come, had nothing held it up
+        ("held_up_at", "f8"),  # when one last came that the network had held up
         ("arrived", "f8"),  # when its last bytes did
         ("arrived_late", "f8"),  # and when any last did long after they were promised
         ("written", "f8"),
@@ -97,8 +98,9 @@ class Relays:
     def __init__(self, numbers: Numbers, roster: Roster, tickets: Tickets, stalls: Stalls) -> None:
         self.hellos: dict[int, wire.LinkHello] = {}  # by the connection of each link
         self.due_at = math.inf  # when a link must next be written to
-        self.congested_since = math.inf  # from then most links have lagged together, with bytes still coming
+        self.congestion = Congestion()
         self.stalled_s = 0.0  # the owner's measure of its recent stalls
+        self.read_until = -math.inf  # the owner sets it: all that had arrived by then has been parsed
         self.carried = 0  # workers, on all links
         self.budget = Budget()
         self.spared = _NOBODY  # workers that should get only the seats that no other can take
@@ -132,7 +134,7 @@ class Relays:
         self._links[link] = 0
         row = self._links[link]
         row["connection"], row["transit"], row["arrived_late"] = connection, math.inf, -math.inf
-        row["lead"] = math.inf
+        row["lead"], row["news_at"], row["held_up_at"] = math.inf, -math.inf, -math.inf
         row["arrived"] = row["written"] = row["pulse_by"] = now
         row["promised"], row["free_at"] = now + wire.LONGEST_PROMISE_S, -math.inf
 
@@ -143,7 +145,7 @@ class Relays:
         del self.hellos[connection]
         self._gone_links.append(link)
         if not self.hellos:
-            self.due_at = self.congested_since = math.inf
+            self.due_at = self.congestion.since = math.inf
             self.spared = _NOBODY
 
     def members(self, connection: int) -> Column:
@@ -208,7 +210,8 @@ class Relays:
         late_before = in_use["arrived_late"].copy() if self._stalls.stalled_at(now) > self._flushed else None
         if now > self._reads[1]:
             self._reads = self._reads[1], now
-        taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, *self._reads))
+        times = self.read_until, *self._reads
+        taken = Taken(*_relays.parse(reads.table, reads.data, between_frames, *links, *workers, *times))
         if late_before is not None:  # a link that is now up to date was only read late
             np.copyto(in_use["arrived_late"], late_before, where=~_is_lagging(in_use, now))
         return taken
@@ -221,12 +224,13 @@ class Relays:
         """
         _scans.judge_relayed(self._roster.table, self._roster.top, now - CAP_S)
         if _relays.earliest_promise(self._links, self._link_numbers.top) + LAG_S >= now:
-            self.congested_since = math.inf
+            self.congestion.clear(now)
             return None
         links, top = self._links[: self._link_numbers.top], slice(self._roster.top)
         is_lagging, was_live = _is_lagging(links, now), self._flags[top] & wire.LIVE != 0
-        is_congested = np.count_nonzero(is_lagging) > 1 and _are_congested(self.carriers(was_live), now)
-        self.congested_since = min(self.congested_since, now) if is_congested else math.inf
+        carriers = self.carriers(was_live)
+        missed_at = _lost_since(carriers[_is_lagging(carriers, now)])
+        self.congestion.judge(links, len(carriers), missed_at, self._roster.detector.heard_any, now)
         lost_since = np.where(is_lagging, _lost_since(links), math.inf)
         return np.where(was_live, lost_since.take(self.routes["link"][top]), math.inf)
 
@@ -241,7 +245,9 @@ class Relays:
         links = self._links[: self._link_numbers.top]
         deserted_at = self._deserted_at[: len(links)]
         deserted_at[links["arrived"] < now - GATEWAY_SILENT_S] = now
-        is_behind = _is_lagging(links, now) & (links["arrived_late"] > now - DESERTED_S)
+        is_behind = _is_lagging(links, now)
+        if self.congestion.since == math.inf:
+            is_behind &= links["arrived_late"] > now - DESERTED_S
         is_behind &= deserted_at < now - GATEWAY_SILENT_S
         if not is_behind.any():
             return roster.worker[:0]
@@ -360,13 +366,6 @@ class Relays:
 def _is_lagging(links: Column, now: float) -> Column:
     is_lagging: Column = (links["promised"] + LAG_S < now) & (links["connection"] != 0)
     return is_lagging
-
-
-def _are_congested(links: Column, now: float) -> bool:
-    """Dead machines send nothing, however many they are. Behind a full network, some bytes come late."""
-    lagging = np.count_nonzero(_is_lagging(links, now))
-    late = np.count_nonzero(links["arrived_late"] > now - GATEWAY_SILENT_S)
-    return bool(lagging >= max(2, len(links) / 2) and late >= LATE_SHARE * lagging)
 
 
 def _lost_since(links: Column) -> Column:

@@ -22,6 +22,7 @@ from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import sees_worker
 from tallyhouse.wire.census import BENCHED, LiveWorkers, TeamCensus
 from tallyhouse.wire.columns import Column
+from tallyhouse.wire.frames import SEATS_PROTOCOL, SOURCE_PROTOCOL
 from tallyhouse.wire.worker import Hello
 
 ZONES = 200
@@ -35,10 +36,12 @@ class Kind(NamedTuple):
     handlers: tuple[tuple[str, str | None], ...]
     tags: tuple[str, ...]
     team: str
+    takes_sources: bool = False
 
     @classmethod
     def of(cls, hello: Hello) -> "Kind":
-        return cls(tuple(hello.handlers), tuple(hello.tags), team_of(hello.token))
+        takes_sources = hello.notes and hello.up_to >= SOURCE_PROTOCOL
+        return cls(tuple(hello.handlers), tuple(hello.tags), team_of(hello.token), takes_sources)
 
 
 class Roster:
@@ -65,7 +68,7 @@ class Roster:
         )  # how much older its last frame may be than the detector has it
         self.ready = column("ready")  # it has answered the welcome
         self.live = column("live")
-        self.unsure = column("unsure")  # it cannot be judged, since its relay or its link is behind
+        self.unsure = column("unsure")  # it cannot be judged, since its relay is behind
         self.leaving = column("leaving")  # draining, or told to move
         self.moving = column("moving")  # told to move, or returning to its relay
         self.has_returned = np.zeros(size, bool)  # it has had an earlier connection
@@ -73,6 +76,7 @@ class Roster:
         self.last_return = -math.inf  # and the latest did
         self.troubled_at = np.full(size, -math.inf)  # when the cluster may last have held up its frames
         self.extras = np.zeros(size, np.uint8)  # how many of an offer's optional items it asked for
+        self._takes_several = np.zeros(size, bool)  # seats of one round
         self.zone = column("zone")
         self.capacity = column("capacity")
         self.given = column("given")  # tasks, counting those that it brought
@@ -93,7 +97,7 @@ class Roster:
         self._ring_places: Column | None = None  # and their places, unless some have changed
         self._matches: dict[Need, Column] = {}
         self._cursors: dict[Need, float] = {}
-        self._pool = column("pool")  # workers of one kind share a number
+        self.pool = column("pool")  # workers of one kind share a number
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
 
@@ -118,10 +122,10 @@ class Roster:
         has_returned = np.array([hello.identity != b"" for hello in hellos])
         self.top, self._ring_places = max(self.top, max(arrivals) + 1), None
         self.capacity[connections], self.extras[connections] = slots, all_extras
+        self._takes_several[connections] = [each.notes and each.up_to >= SEATS_PROTOCOL for each in hellos]
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
-        self.detector.delays.open(connections)
         self.returned_at[connections] = np.where(has_returned, now, -math.inf)
         self.troubled_at[connections] = self.returned_at[connections]
         self.last_return = now if has_returned.any() else self.last_return
@@ -131,7 +135,7 @@ class Roster:
         for kind, members in by_kind.items():
             self.kinds.update(dict.fromkeys(members, kind))
             self._last_pool, places = self._last_pool + 1, np.array(members)
-            self._pool[places] = self._pools.setdefault(kind, self._last_pool)
+            self.pool[places] = self._pools.setdefault(kind, self._last_pool)
             for handler, version in kind.handlers:
                 self.versions[kind.team, handler][version] += len(members)
             for need, matches in self._matches.items():
@@ -168,6 +172,10 @@ class Roster:
         able: Column = self.live[top] & ~(self.leaving[top] | self.unsure[top])
         return able
 
+    def places(self, seats_each: int) -> Column:
+        """How many seats each may have of a round that allows so many; up to `top`."""
+        return np.where(self._takes_several[: self.top], seats_each, 1)
+
     def review_benching(self, now: float) -> None:
         self.benching.end_trials(self.done, self.live, self.troubled_at, now)
         if self.benching.needs_review:
@@ -184,7 +192,7 @@ class Roster:
         if need not in self._matches:
             matches = self._matches[need] = np.zeros(len(self.worker), bool)
             pools = [number for kind, number in self._pools.items() if meets(kind, need)]
-            matches[: self.top] = np.isin(self._pool[: self.top], pools)
+            matches[: self.top] = np.isin(self.pool[: self.top], pools)
         return self._matches[need][: self.top]
 
     def forget_needs_but(self, needs: set[Need]) -> None:
@@ -269,6 +277,8 @@ class Roster:
 
 
 def meets(worker: Kind, need: Need) -> bool:
+    if need.follows and not worker.takes_sources:
+        return False
     versions = [version for handler, version in worker.handlers if handler == need.handler]
     has_handler = bool(versions) if need.version == ANY_VERSION else need.version in versions
     return (

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from tallyhouse import limits
 from tallyhouse.config.tokens import team_of
@@ -34,9 +34,19 @@ class TeamRoom:
         self._holders[connection] = team, kinds
         self._add(team, kinds, 1)
 
-    def give_back(self, connection: int) -> None:
-        if holder := self._holders.pop(connection, None):
-            self._add(*holder, -1)
+    def take_relayed(self, connections: list[int], token: str) -> bool:
+        """For a relay's crowd. It takes none, and returns False, if they would come near the limit."""
+        holder, kind = (team_of(token), KINDS[:1]), KINDS[0]
+        if self._totals[kind] + len(connections) > self.most[kind] / (1 + RESERVE):
+            return False
+        self._holders.update(dict.fromkeys(connections, holder))
+        self._add(*holder, len(connections))
+        return True
+
+    def give_back(self, connections: Iterable[int]) -> None:
+        holders = map(self._holders.pop, filter(self._holders.__contains__, connections))
+        for holder, count in Counter(holders).items():
+            self._add(*holder, -count)
 
     def _add(self, team: str, kinds: tuple[str, ...], count: int) -> None:
         for kind in kinds:

@@ -4,31 +4,8 @@
 
 #define MOST_GROUPS 256
 
-/* A set of seats, which mostly come in order. Only its first `used` words have been written, and `bits` belong in one more. */
-typedef struct { uint64_t *words, bits; size_t place, used; } Seats;
-
-static inline void put_away(Seats *set) {
-    while (set->bits && set->used <= set->place) set->words[set->used++] = 0;
-    if (set->bits) set->words[set->place] |= set->bits;
-    set->bits = 0;
-}
-
-static inline void add_seat(Seats *set, uint16_t seat) {
-    if (seat / 64 != set->place) put_away(set), set->place = seat / 64;
-    set->bits |= 1ull << seat % 64;
-}
-
-static PyObject *packed(Seats set) {
-    put_away(&set);
-    return PyBytes_FromStringAndSize((char *)set.words, set.used ? 8 * set.used - __builtin_clzll(set.words[set.used - 1]) / 8 : 0);
-}
-
-static bool has_seat(const Py_buffer *set, size_t seat) {
-    return seat / 8 < (size_t)set->len && AT(*set, uint8_t, seat / 8) >> seat % 8 & 1;
-}
-
 /* Sets of seats in a dict, by a number that is mostly the same as the last. A set may end in zeros. */
-typedef struct { PyObject *sets, *(*box)(double), *last; double number; } Filing;
+typedef struct { PyObject *sets, *last; int64_t number; } Filing;
 
 static int find_set(Filing *filing, PyObject *new_key) {
     OWNED key = new_key;
@@ -46,8 +23,8 @@ static inline int add_to_last(Filing *filing, uint16_t seat) {
     return 0;
 }
 
-static inline int file_seat(Filing *filing, double number, uint16_t seat) {
-    if ((!filing->last || filing->number != number) && find_set(filing, filing->box(filing->number = number))) return -1;
+static inline int file_seat(Filing *filing, int64_t number, uint16_t seat) {
+    if ((!filing->last || filing->number != number) && find_set(filing, PyLong_FromLongLong(filing->number = number))) return -1;
     return add_to_last(filing, seat);
 }
 
@@ -56,14 +33,12 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
     Holds holds;
     BORROWED(arrived); BORROWED(spared); BORROWED(answered);
     if (!PyArg_ParseTuple(args, "O&O&y*y*y*", to_table, &table, to_holds, &holds, &arrived, &spared, &answered)) return NULL;
-    BUFFER(awaited);
-    uint64_t words[2][MOST_SEATS / 64];
-    Seats running = {words[0]}, first_reached = {words[1]};
+    BUFFER(awaited); BUFFER(missed);
+    SEATS(running); SEATS(first_reached);
     bool has_unleased = false;
-    OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New(); OWNED missed_sets = PyDict_New();
-    if (!reached_sets || !unheard_sets || !missed_sets) return NULL;
-    Filing reached = {reached_sets, PyLong_FromDouble}, unheard = {unheard_sets, PyLong_FromDouble};
-    Filing missed = {missed_sets, PyFloat_FromDouble};
+    OWNED reached_sets = PyDict_New(); OWNED unheard_sets = PyDict_New();
+    if (!reached_sets || !unheard_sets) return NULL;
+    Filing reached = {reached_sets}, unheard = {unheard_sets};
     for (size_t row = 0; row < holds.count; row++) {
         int64_t lease = holds.leases[row];
         uint16_t at = connection_of(lease), seat = holds.seats[row];
@@ -82,7 +57,7 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
         if (!is_live && !table->is_behind[at] && has_seat(&spared, seat)) add_seat(&running, seat), is_live = true;
         if (!is_live && !has_seat(&answered, seat)) append(&awaited, &lease, sizeof lease);
         if (table->is_behind[at]) {
-            if (isfinite(table->missed_since[at]) && file_seat(&missed, table->missed_since[at], seat)) return NULL;
+            if (isfinite(table->missed_since[at])) append(&missed, &(Dated){seat, table->missed_since[at]}, sizeof(Dated));
         } else if (!is_live && file_seat(&unheard, holds.attempts[row], seat))
             return NULL;
     }
@@ -90,7 +65,7 @@ static PyObject *sort_out(PyObject *module, PyObject *args) {
         OWNED attempt = PyLong_FromLong(0); OWNED seats = packed(first_reached);
         if (!seats || PyDict_SetItem(reached_sets, attempt, seats)) return NULL;
     }
-    return Py_BuildValue("NOOOy#N", packed(running), reached_sets, unheard_sets, missed_sets, BYTES(awaited),
+    return Py_BuildValue("NOOy#y#N", packed(running), reached_sets, unheard_sets, BYTES(missed), BYTES(awaited),
                          PyBool_FromLong(has_unleased));
 }
 
@@ -107,25 +82,35 @@ static PyObject *has_lost(PyObject *module, PyObject *args) {
     Py_RETURN_FALSE;
 }
 
-/* Files the seat of a hold whose lease has closed. Returns whether its worker had it, or -1 with an exception. */
+/* Files the seat and time of a hold whose lease has closed. Returns whether its worker had it, or -1 with an exception. */
 static int close_hold(Holds *holds, size_t row, PyObject *closings, PyObject *forgotten, Filing *closed) {
     OWNED lease = PyLong_FromLongLong(holds->leases[row]);
     PyObject *closing = lease ? PyDict_GetItemWithError(closings, lease) : NULL, *how;
-    double had_until;
-    if (PyErr_Occurred() || !PyArg_Parse(closing ? closing : forgotten, "(dO)", &had_until, &how)) return -1;
+    double had_until, since;
+    if (PyErr_Occurred() || !PyArg_Parse(closing ? closing : forgotten, "(ddO)", &had_until, &since, &how)) return -1;
     bool had_seat = holds->tasks[row] <= had_until;
     holds->leases[row] = 0;
     PyObject *key = Py_BuildValue("LNO", (long long)holds->attempts[row], PyBool_FromLong(had_seat), how);
-    return find_set(closed, key) || add_to_last(closed, holds->seats[row]) ? -1 : had_seat;
+    if (find_set(closed, key)) return -1;
+    size_t used = PyByteArray_GET_SIZE(closed->last);
+    if (PyByteArray_Resize(closed->last, used + sizeof(Dated)) < 0) return -1;
+    *(Dated *)(PyByteArray_AS_STRING(closed->last) + used) = (Dated){holds->seats[row], since};
+    return had_seat;
+}
+
+/* What a hold uses up: its worker, or one of that worker's places. */
+static PyObject *place_of(const Holds *holds, size_t row, bool by_seat) {
+    long long worker = holds->workers[row], seat = holds->seats[row];
+    return by_seat ? Py_BuildValue("LL", worker, seat) : PyLong_FromLongLong(worker);
 }
 
 static PyObject *close_holds(PyObject *module, PyObject *args) {
     Table *table;
     Holds holds;
     PyObject *rows, *closings, *forgotten, *here;
-    int may_repeat;
-    if (!PyArg_ParseTuple(args, "O&OO!OO!p", to_table, &table, &rows, &PyDict_Type, &closings, &forgotten, &PyDict_Type, &here,
-                          &may_repeat) || !to_holds(rows, &holds))
+    int may_repeat, by_seat = false;
+    if (!PyArg_ParseTuple(args, "O&OO!OO!p|p", to_table, &table, &rows, &PyDict_Type, &closings, &forgotten, &PyDict_Type, &here,
+                          &may_repeat, &by_seat) || !to_holds(rows, &holds))
         return NULL;
     OWNED closed_sets = PyDict_New(); OWNED ended = PyDict_New(); OWNED loose = PyList_New(0);
     if (!closed_sets || !ended || !loose) return NULL;
@@ -138,18 +123,18 @@ static PyObject *close_holds(PyObject *module, PyObject *args) {
         if (is_kept[row]) continue;
         int had_seat = holds.leases[row] ? close_hold(&holds, row, closings, forgotten, &closed) : 1;
         if (!had_seat) continue;
-        OWNED worker = PyLong_FromLongLong(holds.workers[row]); OWNED number = PyLong_FromSize_t(row);
+        OWNED worker = place_of(&holds, row, by_seat); OWNED number = PyLong_FromSize_t(row);
         if (had_seat < 0 || !worker || !number || PyDict_SetItem(ended, worker, number)) return NULL;
         may_have_ended[(uint64_t)holds.workers[row] % sizeof may_have_ended] = true;
     }
     for (size_t row = 0; may_repeat && row < holds.count; row++) { /* or None, if it has another hold */
         if (!holds.leases[row] || !may_have_ended[(uint64_t)holds.workers[row] % sizeof may_have_ended]) continue;
-        OWNED worker = PyLong_FromLongLong(holds.workers[row]);
+        OWNED worker = place_of(&holds, row, by_seat);
         if (!worker || (PyDict_GetItem(ended, worker) && PyDict_SetItem(ended, worker, Py_None))) return NULL;
     }
     PyObject *worker, *number;
     for (Py_ssize_t place = 0; PyDict_Next(ended, &place, &worker, &number);) {
-        PyObject *connection = PyDict_GetItem(here, worker);
+        PyObject *connection = PyDict_GetItem(here, by_seat ? PyTuple_GET_ITEM(worker, 0) : worker);
         if (connection && PyList_Append(loose, connection)) return NULL;
         if (number == Py_None) continue;
         size_t row = PyLong_AsSize_t(number);
@@ -283,6 +268,30 @@ static PyObject *holders(PyObject *module, PyObject *args) {
     return Py_BuildValue("y#y#", BYTES(connections), BYTES(theirs));
 }
 
+static PyObject *name(PyObject *module, PyObject *args) {
+    Holds holds;
+    long long attempt;
+    BORROWED(wanted);
+    if (!PyArg_ParseTuple(args, "O&Ly*", to_holds, &holds, &attempt, &wanted)) return NULL;
+    BUFFER(named);
+    for (size_t row = 0; row < holds.count; row++)
+        if (has_seat(&wanted, holds.seats[row]) && holds.attempts[row] == attempt)
+            append(&named, (int64_t[]){holds.seats[row], holds.workers[row]}, 2 * sizeof(int64_t));
+    return PyBytes_FromStringAndSize(BYTES(named));
+}
+
+static PyObject *last_frame(PyObject *module, PyObject *args) {
+    Table *table;
+    BORROWED(leases);
+    if (!PyArg_ParseTuple(args, "O&y*", to_table, &table, &leases)) return NULL;
+    double latest = -INFINITY;
+    for (size_t row = 0; row < COUNT(leases, int64_t); row++) {
+        uint16_t at = connection_of(AT(leases, int64_t, row));
+        latest = Py_MAX(latest, Py_MAX(table->heard[at], table->reached_at[at]));
+    }
+    return PyFloat_FromDouble(latest);
+}
+
 static PyObject *outlast(PyObject *module, PyObject *args) {
     Table *table;
     Holds holds;
@@ -308,6 +317,8 @@ static PyMethodDef functions[] = {
     {"count_able", count_able, METH_VARARGS, NULL},
     {"find_any", find_any, METH_VARARGS, NULL},
     {"holders", holders, METH_VARARGS, NULL},
+    {"name", name, METH_VARARGS, NULL},
+    {"last_frame", last_frame, METH_VARARGS, NULL},
     {"outlast", outlast, METH_VARARGS, NULL},
     {NULL},
 };

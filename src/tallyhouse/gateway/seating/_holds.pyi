@@ -13,13 +13,13 @@ _How = TypeVar("_How")
 
 def sort_out(
     table: Table, holds: bytearray, arrived: bytes, spared: bytes, answered: bytes | bytearray, /
-) -> tuple[bytes, dict[int, bytes], dict[int, bytes], dict[float, bytes], bytes, bool]:
+) -> tuple[bytes, dict[int, bytes], dict[int, bytes], bytes, bytes, bool]:
     """The seats with a live lease, which a silent one passes for if its seat is `spared`.
 
-    Then three sets of those with an open one, which may end in zeros: by attempt, those whose tasks have
-    arrived, but for the known ones in `arrived`; by attempt, those whose workers are silent; and those whose
-    workers are missed, by since when. Then the open leases that are not live, of seats that are not
-    `answered`, and whether any hold has no open lease.
+    Then two sets of those with an open one, which may end in zeros: by attempt, those whose tasks have
+    arrived, but for the known ones in `arrived`; and by attempt, those whose workers are silent. Then DATED
+    rows of those whose workers are missed, with since when. Then the open leases that are not live, of seats
+    that are not `answered`, and whether any hold has no open lease.
     """
 
 def has_lost(table: Table, holds: bytearray, running: bytes, answered: bytes | bytearray, /) -> bool:
@@ -28,18 +28,21 @@ def has_lost(table: Table, holds: bytearray, running: bytes, answered: bytes | b
 def close(
     table: Table,
     holds: bytearray,
-    closings: dict[int, tuple[float, _How]],
-    forgotten: tuple[float, _How],
+    closings: dict[int, tuple[float, float, _How]],
+    forgotten: tuple[float, float, _How],
     here: dict[int, int],
     may_repeat: bool,
+    by_seat: bool = False,
     /,
-) -> tuple[bytearray, dict[tuple[int, bool, _How], bytes], tuple[int, ...], bytes]:
+) -> tuple[bytearray, dict[tuple[int, bool, _How], bytearray], tuple[int, ...], bytes]:
     """Takes closed leases off their holds. Of those with none, it keeps one for each worker with no other.
 
-    `closings` has, by lease, the last task that its worker had, and how it closed. A later one's hold goes.
-    Returns the holds that are left, and the closed ones' seats by attempt, whether they had them, and how.
+    `closings` has, by lease, the last task that its worker had, and when and how it closed. A later one's
+    hold goes. Returns the holds that are left, and DATED rows of the closed ones by attempt, whether they
+    had their seats, and how.
     Then, of the workers that are `here` and have let a seat go, the connections; and the ids of those of
-    them that hold no other, which only if `may_repeat` can be fewer.
+    them that hold no other, which only if `may_repeat` can be fewer. With `by_seat`, all that is said of a
+    worker is true of a worker and a seat.
     """
 
 def end(holds: bytearray, worker: int, seat: int, /) -> bool | None:
@@ -57,6 +60,12 @@ def find_any(rounds: list[bytearray] | list[bytes], leases: set[int], /) -> list
 
 def holders(table: Table, holds: bytearray, seats: bytes, /) -> tuple[bytes, bytes]:
     """The connections and the seats of the holds with one of these seats and an open lease."""
+
+def name(holds: bytearray, attempt: int, seats: bytes, /) -> bytes:
+    """HOLDER rows of the holds of these seats in this attempt."""
+
+def last_frame(table: Table, leases: bytes, /) -> float:
+    """The latest that any of these open leases' workers was heard, or within reach."""
 
 def outlast(
     table: Table, holds: bytearray, seats: bytes, due: float, awaited_from: float, now: float, /

@@ -11,12 +11,14 @@ described, so a description is the whole truth as this gateway knows it, but for
   where it has had that seat, unless a result of its own was refused there.
 - A hold whose connection closed before the task was acknowledged is dropped. If the task did
   arrive, the worker says so when it connects again.
+- With `seats_per_worker`, each of those holds uses only one of its worker's places: see places.py.
 - A lease and a seat make at most one hold, however often the worker names it.
 
 Small rounds that are dealt together, and go to the same workers in one frame, share one `Assignment` as a
 **bundle**. Whoever changes only some of its rounds must first `part` them from the rest.
 """
 
+import itertools
 import math
 from array import array
 from collections import Counter
@@ -25,7 +27,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from tallyhouse.gateway.presence.leases import (
     GRACED,
@@ -37,7 +39,9 @@ from tallyhouse.gateway.presence.leases import (
 )
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, _holds
-from tallyhouse.gateway.seating.holds import HOLD_BYTES, Holds
+from tallyhouse.gateway.seating.holders import Holders
+from tallyhouse.gateway.seating.holds import HOLD_BYTES, NO_SEAT, Holds
+from tallyhouse.gateway.seating.places import Places
 from tallyhouse.gateway.seating.tags import tags_of
 from tallyhouse.model.fairness import Rank
 from tallyhouse.model.job import Need
@@ -45,11 +49,11 @@ from tallyhouse.model.outcome import LAST_FAILURE, Code
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
 from tallyhouse.wire.columns import Column, among, true_at
-from tallyhouse.wire.mesh import HOLDER, Absence, Alike, FillSeats, Progress, RoundSeats, Terms
+from tallyhouse.wire.mesh import HOLDER, Absence, Alike, Dates, FillSeats, Progress, RoundSeats, Terms
+from tallyhouse.wire.seat_times import SeatTimes, seats_of
 
 EXPIRY_S = 0.05  # a worker's clock may bring a deadline this much early,
 EXPIRY_SHARE = 0.02  # and by this share of the time until then
-NO_SEAT = -1  # in the hold of a worker that answered through another gateway
 ALL_SEATS = -1  # as a bitmap
 EARLY_OFFERS = 3  # that an unseated worker may hand back, as they can overtake the end of its last task
 
@@ -65,17 +69,17 @@ class _Offers(Struct, gc=False):
     drained: Bitmap = 0
     # Their workers are silent now. It is not kept, since a gateway that is cut off misjudges them.
     unheard: Bitmap = 0
-    droppers: bytes = b""  # HOLDER rows
+    droppers: bytes = b""  # HOLDER rows,
+    interrupted: bytes = b""  # as are these: see `Progress`
 
     def progress(self, attempt: int, round_: "Assignment") -> Progress:
         unheard, self.unheard = self.unheard & ~self.reached, 0
         stages = self.sent, self.reached | unheard, self.dropped, self.handed_back, self.declined, unheard
         progress = Progress(attempt, *[pack(seats) if seats else b"" for seats in (*stages, self.drained)])
-        progress.unacknowledged = self.droppers + (round_.holds.of(attempt, unheard) if unheard else b"")
+        progress.unacknowledged, progress.interrupted = self.droppers, self.interrupted
+        if unheard:
+            progress.unacknowledged += _holds.name(round_.rows, attempt, progress.unheard)
         return progress
-
-
-Absences = dict[tuple[float, bool, bool], Bitmap]  # by an Absence's time on our clock, excuse and silence
 
 
 @dataclass(slots=True)
@@ -86,6 +90,7 @@ class Register:
     # Those that are due a report, each with whether it may have changed since its last.
     unreported: "dict[Assignment, bool]" = field(default_factory=dict)
     report_again: "dict[Assignment, float]" = field(default_factory=dict)  # when; the soonest first
+    holders: Holders = field(default_factory=Holders)
     parted: "list[Assignment]" = field(default_factory=list)  # with waiting seats, for the dispatcher
     answered: dict[int, bytearray] = field(
         default_factory=dict
@@ -104,6 +109,7 @@ class Assignment(Struct, eq=False, gc=False):
     # Likewise: its seats under the need that each has, and by tag if it has a panel.
     parts: tuple[tuple[Need, Bitmap], ...] = ()
     panel: dict[str, Need] | None = None
+    seats_each: int = 1  # from its need, or its leader's word
     zero: float = 0.0  # when the shard's clock began, on ours
     forget_at: float = 0.0  # unless it is known to be open
     started: float = -math.inf  # on our clock,
@@ -138,7 +144,7 @@ class Assignment(Struct, eq=False, gc=False):
     _refused: frozenset[int] = frozenset()  # workers whose results failed, or were their second
     _later_attempts: dict[int, Bitmap] = {}  # the dealt seats past attempt 0
     _offers: dict[int, _Offers] = {}  # by attempt
-    _absences: Absences = {}  # of leases that have closed
+    _absences: dict[Cause, SeatTimes] = {}  # of leases that have closed: when they did, on our clock
     _ended: Bitmap = 0  # see `RoundSeats`
     _has_undated: bool = False  # a silent worker of it has been sent away, and its last frame forgotten
     _may_repeat: bool = False  # some worker may have several holds
@@ -186,12 +192,13 @@ class Assignment(Struct, eq=False, gc=False):
             _early_offers=self._early_offers.copy(),
             _later_attempts=self._later_attempts.copy(),
             _offers={attempt: replace(offers) for attempt, offers in self._offers.items()},
-            _absences=self._absences.copy(),
+            _absences={cause: times.copy() for cause, times in self._absences.items()},
         )
         new.alike = {key: self.leave(key) for key in keys}
         new._lead_with(keys[0])
         register = self.register
         register.by_key.update(dict.fromkeys(keys, new))
+        register.holders.file(new)
         if self in register.unreported:
             register.unreported[new] = register.unreported[self]
         if self in register.report_again:
@@ -218,7 +225,7 @@ class Assignment(Struct, eq=False, gc=False):
         self.expiring_at = min(self.expiring_at, due - EXPIRY_S - EXPIRY_SHARE * (due - start))
 
     def take_terms(self, terms: Terms) -> None:
-        self.need = terms.need
+        self.need, self.seats_each = terms.need, terms.need.seats_each
         if terms.panel is None:
             self.parts = ((terms.need, ALL_SEATS),)
         else:
@@ -239,6 +246,9 @@ class Assignment(Struct, eq=False, gc=False):
             self.saved = (self.saved or {}) | dict(order.saved)
         if order.answered:
             self._add_answerers(memoryview(order.answered).cast("q"))
+        if order.seats_each > 1:
+            self.seats_each = order.seats_each
+            self._add_answers(np.frombuffer(order.answers, HOLDER).astype("i8,i8").tolist())
         if order.readmits:
             self._readmit(np.frombuffer(order.readmits, HOLDER))
 
@@ -265,7 +275,9 @@ class Assignment(Struct, eq=False, gc=False):
     def end_hold(self, worker: int, seat: int, has_failed: bool = False) -> None:
         """The worker no longer owes the seat, and will be given no other."""
         had_lease = _holds.end(self.rows, worker, seat)
-        if had_lease is None:
+        if had_lease is None and self.seats_each > 1:
+            self._add_answers([(seat, worker)])
+        elif had_lease is None:
             self._add_answerers([worker])
         elif had_lease:
             self._ended |= 1 << seat
@@ -353,16 +365,19 @@ class Assignment(Struct, eq=False, gc=False):
             holders = holders and holds.named((holds.seats != NO_SEAT) & ~np.isin(holds.workers, recalled))
         if self._absences or self._ended:
             self._forget_absences(unpack(running), now)
+        absences = self._tell_absences(Dates(missed), zero) if missed or self._absences else []
         if self._packed_zones is None:
             self._packed_zones = {zone: pack(seats) for zone, seats in self.zones.items() if seats}
         able, also_silent = roster.unbenched(leases.able, self.need), b""
         if unheard and self._may_repeat:
-            others = bitmaps.union((self._ended, *self._absences.values(), *map(unpack, missed.values())))
+            others = self._ended | bitmaps.union(unpack(each.seats) for each in absences)
             also_silent = pack(others & bitmaps.union(map(unpack, unheard.values())))
-        is_dated = self.is_wide and self.awaited and not self._has_undated  # its losses may be old news
+        silent_since = math.inf
+        if self.is_wide and self.awaited and not self._has_undated:  # its losses may be old news
+            silent_since = max(leases.stalled_until, _holds.last_frame(roster.table, self.awaited)) - zero
         seated = _holds.count_able(roster.table, self.rows, self.loose, able)
         by_tag = self._seated_by_tag(self.panel, roster, able) if self.panel else None
-        return RoundSeats(
+        report = RoundSeats(
             key=self.key,
             fills=self.fills,
             waiting=pack(self.waiting),
@@ -371,13 +386,7 @@ class Assignment(Struct, eq=False, gc=False):
             seated=seated,
             zones=self._packed_zones,
             progress=[offers.progress(attempt, self) for attempt, offers in self._offers.items()],
-            absences=[
-                *(Absence(since - zero, True, pack(unpack(seats)), True) for since, seats in missed.items()),
-                *(
-                    Absence(since - zero, is_excused, pack(seats), was_silent=was_silent)
-                    for (since, is_excused, was_silent), seats in self._absences.items()
-                ),
-            ],
+            absences=absences,
             seated_by_tag=by_tag,
             seated_pools=self._seated_pools(roster, able) if by_tag and sum(by_tag.values()) > seated else (),
             finished=finished,
@@ -385,17 +394,51 @@ class Assignment(Struct, eq=False, gc=False):
             recalled=array("q", [each for pair in self._recalled for each in pair[::-1]]).tobytes(),
             ended=pack(self._ended),
             also_silent=also_silent,
-            silent_since=leases.last_frame(self.awaited) - zero if is_dated else math.inf,
+            silent_since=silent_since,
         )
+        if self.seats_each > 1:
+            self._count_places(report, roster, able)
+        return report
+
+    def _count_places(self, report: RoundSeats, roster: Roster, able: Column) -> None:
+        """In place of workers."""
+        holds, places = self.holds, Places(self.holds, self.seats_each, roster)
+        pairs = list(zip(holds.workers.tolist(), holds.seats.tolist(), strict=True))
+        kept = {*self._recalled, *itertools.compress(pairs, holds.leases != NO_LEASE)}
+        is_let_go = np.array([pair not in kept for pair in pairs], bool) & (holds.seats != NO_SEAT)
+        report.finished, report.let_go = b"", holds.named(is_let_go)
+        report.seated = int(places.used[able].sum())
+        if not self.need:
+            return
+        by_need = {need: able & roster.matches(need) for need, _ in self.parts}
+        if barred := bitmaps.union(places.barred(by_need[need]) & seats for need, seats in self.parts):
+            report.barred = pack(barred)
+            report.barred_among = int(np.logical_or.reduce(list(by_need.values())).sum())
+        if self.panel:
+            used = {tag: int(places.used[by_need[need]].sum()) for tag, need in self.panel.items()}
+            report.seated_by_tag, report.seated_pools = used, ()
+            if sum(used.values()) > report.seated:
+                tags = tags_of(roster, self.need).repeat(places.used * able)
+                report.seated_pools = tuple(sorted(Counter(tags.tolist()).items()))
+
+    def _tell_absences(self, missed: Dates, zero: float) -> list[Absence]:
+        """One for each cause. The excused come last, so that no closing cuts their waits short."""
+        absences = [Absence(missed + -zero, True, pack(seats_of(missed)), True)] if missed.rows else []
+        for cause, times in sorted(self._absences.items()):
+            is_excused, was_silent = cause is Cause.EXCUSED, cause is Cause.SILENCE
+            absences.append(Absence(times.dates + -zero, is_excused, pack(times.all), False, was_silent))
+        return absences
 
     def _forget_absences(self, running: Bitmap, now: float) -> None:
         """The old ones, and those whose workers are back. A seat may be running with another worker."""
         self._ended &= ~running
-        if back := running & bitmaps.union(self._absences.values()):
+        if back := running & bitmaps.union(times.all for times in self._absences.values()):
             holds = self.holds
             back &= ~bitmaps.of_numbers(holds.seats[(holds.leases == NO_LEASE) & (holds.seats != NO_SEAT)])
-        recent = ((when, seats & ~back) for when, seats in self._absences.items() if when[0] > now - KEPT_S)
-        self._absences = {when: seats for when, seats in recent if seats}
+        for cause, times in list(self._absences.items()):
+            times.discard(back)
+            if not times.after(now - KEPT_S):
+                del self._absences[cause]
 
     def _attempts_of(self, seats: Bitmap) -> Column:
         """The attempt under which each of these seats was last dealt here."""
@@ -431,27 +474,30 @@ class Assignment(Struct, eq=False, gc=False):
 
     def _follow_closings(self, roster: Roster, leases: Leases, now: float) -> bytes:
         """Returns the ids of the workers here that still count as seated, though they hold nothing."""
-        forgotten, before = (-1, Closing(Cause.EXCUSED, now)), self.holds
+        forgotten = -1, now, Closing(Cause.EXCUSED)
+        before = self.rows
         self.rows, closed, self.loose, finished = _holds.close(
-            roster.table, self.rows, leases.closings, forgotten, roster.connection_of, self._may_repeat
-        )
-        for (attempt, had_seat, closing), seats in closed.items():
-            self._close_holds(unpack(seats), attempt, had_seat, closing)
+            roster.table, self.rows, leases.closings, forgotten, roster.connection_of, self._may_repeat,
+            self.seats_each > 1,
+        )  # fmt: skip
+        for (attempt, had_seat, closing), rows in closed.items():
+            since = Dates(bytes(rows))
+            self._close_holds(since, attempt, had_seat, closing)
             if closing.cause is Cause.OWN and not had_seat:
-                self._offers_of(attempt).droppers += before.of(attempt, unpack(seats))
+                self._offers_of(attempt).droppers += _holds.name(before, attempt, pack(seats_of(since)))
+            elif closing.cause is Cause.EXCUSED and not had_seat:
+                self._offers_of(attempt).interrupted += _holds.name(before, attempt, pack(seats_of(since)))
         return finished
 
-    def _close_holds(self, seats: Bitmap, attempt: int, had_seat: bool, closing: Closing) -> None:
-        cause, since, is_own, drains = astuple(closing)
-        offers = self._offers_of(attempt)
+    def _close_holds(self, since: Dates, attempt: int, had_seat: bool, closing: Closing) -> None:
+        cause, seats, offers = closing.cause, seats_of(since), self._offers_of(attempt)
         if cause is Cause.DEATH:
             self._ended |= seats
-        elif cause in GRACED or is_own:
-            when = since, cause is Cause.EXCUSED, cause is Cause.SILENCE
-            self._absences[when] = self._absences.get(when, 0) | seats
+        elif cause in GRACED or closing.is_own:
+            self._absences.setdefault(cause, SeatTimes()).add(seats, since)
         else:
             self._has_undated = True
-        if drains:
+        if closing.is_draining:
             offers.drained |= seats
         if had_seat:
             offers.reached |= seats
@@ -463,6 +509,14 @@ class Assignment(Struct, eq=False, gc=False):
         if unknown := _dealing.find_strangers(self.rows, array("q", sorted(workers))):
             rest = (array("q", [value]) * (len(unknown) // 8) for value in (NO_LEASE, NO_SEAT, 0, 0))
             self._append(bytearray().join([unknown, *rest]))
+
+    def _add_answers(self, pairs: list[tuple[int, int]]) -> None:
+        """The same where a worker may have several. Each is a seat and a worker."""
+        holds = self.holds
+        if new := sorted(set(pairs) - set(zip(holds.seats.tolist(), holds.workers.tolist(), strict=True))):
+            seats, workers = np.array(new, "i8").T
+            zeros = np.zeros_like(seats)
+            self._append(Holds(workers, zeros + NO_LEASE, seats, zeros, zeros).packed())
 
     def _append(self, rows: bytearray) -> None:
         self._may_repeat |= bool(self.rows)

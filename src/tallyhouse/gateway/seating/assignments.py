@@ -13,6 +13,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from operator import attrgetter
 
 import numpy as np
 
@@ -56,6 +57,7 @@ class SeatAssignments:
         self._rounds, self.answered = self._register.by_key, self._register.answered
         self._unlisted: set[int] = set()  # those that were not open when they came
         self._last_sealed: dict[int, int] = {}  # by job: any round up to this key that is not open has closed
+        self._holds: dict[int, float] = {}  # see `note_holds`
         self._gathered: dict[int, list[bytes]] = {}  # by attempt: see `adopt`
         self._adopting: deque[tuple[list[_Brought], float]] = deque()  # the same in steps, with `came`
         self._after_gathering: list[Callable[[], None]] = []  # what must not overtake them
@@ -92,6 +94,14 @@ class SeatAssignments:
             round_.fills = round_.withdrawn = 0
             round_.spares_silent = False
         self.answered.clear()  # a recovery may have undone some
+
+    def note_holds(self, holds: dict[int, float]) -> list[Assignment]:
+        """When rounds that workers may bring can close, by key. Returns those that they have brought."""
+        self._holds = holds
+        here = [each for each in map(self._rounds.get, holds) if each and not (each.terms or each.alike)]
+        for round_ in here:
+            round_.may_close_at = holds[round_.key]
+        return here
 
     def end_epoch(self, is_lost: Callable[[int], bool], now: float) -> list[Assignment]:
         """Forget the rounds that a recovery lost, and return them. It may have undone any seal too."""
@@ -175,6 +185,8 @@ class SeatAssignments:
             round_ = known.part(theirs) if known else self._round(theirs[0])
             if not known and len(theirs) > 1:
                 self._bundle(round_, dict.fromkeys(theirs[1:]))
+            if not (known or round_.alike):
+                round_.may_close_at = self._holds.get(round_.key, -math.inf)
             round_.adopt(rows, zones, self._roster.zones)
             round_.forget_at = max(round_.forget_at, max(due, now) + UNHEARD_OF_S)
             if round_.terms is None and due:
@@ -265,9 +277,16 @@ class SeatAssignments:
         def describe(round_: Assignment) -> RoundSeats:
             if now < round_.offered_at + BEAT_S:
                 self._register.report_again.setdefault(round_, now + ACKNOWLEDGED_S)
-            return round_.describe(self._roster, self._leases, zero, now)
+            report = round_.describe(self._roster, self._leases, zero, now)
+            self._register.holders.file(round_)
+            return report
 
         return descriptions.take(self._register.unreported, describe, budget)
+
+    def concerning(self, leases: set[int]) -> list[Assignment]:
+        """The narrow rounds that a change under these leases may make due a report, and some others."""
+        narrow = itertools.filterfalse(attrgetter("is_wide"), self._register.holders.find(leases))
+        return sorted(narrow, key=attrgetter("due", "key"))
 
     def take_parted(self) -> list[Assignment]:
         """Those that left a bundle whose seats were waiting, and that the dispatcher has yet to be given."""
@@ -308,6 +327,7 @@ class SeatAssignments:
             if round_.alike:
                 round_.leave(key)
             else:
+                register.holders.remove(round_)
                 register.unreported.pop(round_, None)
                 register.report_again.pop(round_, None)
                 register.answered.pop(key, None)

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.wire.mesh import QUIET_SEATS, RoundSeats
 
-LOOK_COST = 0.25  # of a plain description, where any other costs 1 for each round,
-PLAIN_COST = 0.05  # and of each round that it is true of
+# What reading them costs a leader, where a round that has a seat table already costs 1.
+WAKING_COST = 3.0  # a small round whose description is not plain, since it may need one
+BUNDLE_COST = 0.5  # a plain description,
+PLAIN_COST = 0.05  # and each round that it is true of
 
 _decode = Decoder(RoundSeats).decode
 
@@ -34,12 +36,12 @@ def take(
             if round_.is_wide or not _is_plain(report):
                 round_.told, report.alike = b"", tuple(round_.alike)
                 reports.append(report)
-                budget -= 1 + len(round_.alike)
+                budget -= (1 + len(round_.alike)) * (WAKING_COST if _is_small(report) else 1)
                 continue
             report.key = report.fills = 0
-            round_.told, budget = encode(report), budget - LOOK_COST
+            round_.told = encode(report)
         plain.setdefault((round_.fills, round_.told), []).extend(keys := round_.keys)
-        budget -= PLAIN_COST * len(keys)
+        budget -= BUNDLE_COST + PLAIN_COST * len(keys)
     for round_ in taken:
         del unreported[round_]
     for (fills, told), (key, *alike) in plain.items():
@@ -47,9 +49,13 @@ def take(
     return reports, max(0.0, budget)
 
 
+def _is_small(report: RoundSeats) -> bool:
+    return max(len(report.running), len(report.waiting)) <= QUIET_SEATS // 8
+
+
 def _is_plain(report: RoundSeats) -> bool:
     """And small. It must name no time, since a new leader's clock may differ."""
-    if max(len(report.running), len(report.waiting)) > QUIET_SEATS // 8 or report.seated_by_tag:
+    if not _is_small(report) or report.seated_by_tag:
         return False
     if report.absences or report.ended or report.withdrawn or report.finished or report.holders:
         return False

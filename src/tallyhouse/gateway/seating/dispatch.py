@@ -11,6 +11,7 @@ between, its seats wait only until their `patience` ends. Admission sees to it t
 """
 
 import bisect
+import itertools
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
@@ -27,15 +28,16 @@ from tallyhouse.gateway.presence.leases import Leases
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating import _dealing, overlaps
 from tallyhouse.gateway.seating.assignment import Assignment
-from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed
+from tallyhouse.gateway.seating.extras import extra_of, optional_items, resumed, with_source
+from tallyhouse.gateway.seating.places import Places
 from tallyhouse.gateway.seating.tags import are_several, tags_of
 from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S, LONGEST_GRACE_S
-from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.bitmaps import Bitmap, union
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import HURRY_S, Terms, job_of
+from tallyhouse.wire.mesh import HURRY_S, TICK_S, Terms, by_bar, job_of
 from tallyhouse.wire.worker import PLAIN_ITEMS, Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
@@ -226,6 +228,9 @@ class Dispatch:
                     freed &= self._available
                 else:
                     unmet.add(need)
+            if round_.seats_each > 1:
+                self._offer_further(round_, now, freed)
+                freed &= self._available
             if self._keeps_waiting(round_, now):
                 still_waiting.append(round_)
             if not freed.any():
@@ -247,6 +252,8 @@ class Dispatch:
             for need, seats in rest[0].parts if rest else ():
                 self._offer(rest, need, seats, now)
             for round_ in stack:
+                if round_.seats_each > 1:
+                    self._offer_further(round_, now, self._available)
                 round_.note_change()
                 if self._keeps_waiting(round_, now):
                     round_.is_queued = True
@@ -297,6 +304,25 @@ class Dispatch:
                 self._write([round_], _as_rows([given]), now)
         freed &= self._available
         return planned is not None
+
+    def _offer_further(self, round_: Assignment, now: float, freed: Column) -> None:
+        """To workers that have had some of its seats. Only the `freed` workers are new to it."""
+        roster, terms = self._roster, _terms(round_)
+        frame_tasks = min(STACK, max(1, STACK_BYTES // max(1, len(terms.input))))
+        for need, part in round_.parts:
+            for bar, seats in by_bar(round_.waiting & part, round_.bars or {}):
+                allowed = freed & (tags_of(roster, terms.need) & np.uint64(bar) == 0) if bar else freed
+                while round_.waiting & seats and not self._is_spent:
+                    available = roster.unbenched(allowed & self._available, terms.need)
+                    if not len(turns := roster.next_in_ring(need.untimed, available)):
+                        break
+                    places = Places(round_.holds, round_.seats_each, roster)
+                    filling = places.fill(round_.waiting & seats, turns, frame_tasks)
+                    if not (filled := dict(itertools.islice(filling, self._affordable(round_)))):
+                        break
+                    workers = np.array(list(filled.values()), "i8")
+                    given = self._seat(round_, union(1 << seat for seat in filled), workers, 0, now)
+                    self._write([round_], _as_rows([given]), now)
 
     def _affordable(self, round_: Assignment) -> int:
         return max(1, (SENT_BYTES - self._bytes) // max(1, len(_terms(round_).input)) + 1)
@@ -373,11 +399,13 @@ class Dispatch:
 
     def _write(self, stack: list[Assignment], given: Column, now: float) -> None:
         self.tasks += len(given)
-        offers = [_make_offer(round_, now) for round_ in stack]
+        offers = [_make_offer(round_, self._outbox.spacing_s, now) for round_ in stack]
         if alike := stack[0].alike:
             offers += [
                 replace(offers[0], key=key, input=data) for _, key, data in filter(None, alike.values())
             ]
+        if _terms(stack[0]).need.follows:
+            offers = list(map(with_source, offers))
         if any(map(_saved, stack)):
             for some, theirs, rows in resumed(stack, offers, given):
                 self._send(some, theirs, rows, now)
@@ -442,7 +470,7 @@ def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
             stacks.append([round_])
             filling.pop(terms.need.untimed, None)
             continue
-        kind = round_.parts if terms.panel else terms.need.untimed
+        kind = (round_.parts, terms.need.follows) if terms.panel else terms.need.untimed
         stack = filling.get(kind, [])
         input_bytes = len(terms.input) + sum(len(_terms(other).input) for other in stack)
         if not stack or len(stack) == STACK or input_bytes > STACK_BYTES:
@@ -452,7 +480,8 @@ def _stacks(rounds: list[Assignment]) -> list[list[Assignment]]:
     return stacks
 
 
-def _make_offer(round_: Assignment, now: float) -> Offer:
+def _make_offer(round_: Assignment, spacing_s: float, now: float) -> Offer:
+    """The leader takes a hold from seals' times, and allows for a tick but not for a longer spacing."""
     terms, clock = _terms(round_), now - round_.zero
     start_ms = max(0, math.ceil((terms.start - clock) * 1000))
 
@@ -467,10 +496,10 @@ def _make_offer(round_: Assignment, now: float) -> Offer:
         input=terms.input,
         start_ms=start_ms,
         remaining_ms=after_start_ms(terms.due),
-        hold_ms=after_start_ms(terms.hold),
+        hold_ms=after_start_ms(terms.hold - spacing_s if spacing_s > TICK_S else terms.hold),
         expires_ms=after_start_ms(terms.expires),
         lull_ms=after_start_ms(min(terms.lull, terms.due) if may_be_hurried else terms.due),
         key=terms.key,
         once=terms.once,
-        extra=extra_of(terms) if terms.meta or terms.timeout else None,
+        extra=extra_of(terms) if terms.meta or terms.timeout or terms.need.seats_each > 1 else None,
     )

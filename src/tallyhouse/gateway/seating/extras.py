@@ -1,4 +1,4 @@
-"""The part of an offer that only a worker which asked for it gets: `meta`, a timeout and a saved state."""
+"""The part of an offer that only a worker which asked for it gets: `meta`, a timeout, a state, a source."""
 
 import math
 from collections.abc import Iterator
@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse.gateway.seating.assignment import Assignment
+from tallyhouse.model.source import unwrap
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import Terms
 from tallyhouse.wire.worker import Extra, Offer
@@ -15,7 +16,13 @@ ALL_ITEMS = 3  # optional ones, of an offer
 
 
 def extra_of(terms: Terms) -> Extra:
-    return Extra(terms.meta or {}, math.ceil((terms.timeout or 0) * 1000))
+    return Extra(terms.meta or {}, math.ceil((terms.timeout or 0) * 1000), seats=terms.need.seats_each)
+
+
+def with_source(offer: Offer) -> Offer:
+    """Of a following job, whose inputs come with their sources' seals."""
+    data, source = unwrap(offer.input)
+    return replace(offer, input=data, extra=replace(offer.extra or Extra(), source=source))
 
 
 def optional_items(offer: Offer) -> int:

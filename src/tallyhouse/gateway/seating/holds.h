@@ -1,11 +1,11 @@
 /* One round's holds. */
 
 #pragma once
+#include "../../wire/seat_sets.h"
 #include "../table.h"
 
 #include <math.h>
 
-#define MOST_SEATS (1 << 16)
 #define HOLD_COLUMNS 5
 
 /* assignment.py's Holds, which lie one after another in a bytearray. */

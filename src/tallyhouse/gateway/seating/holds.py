@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tallyhouse.wire import bitmaps
-from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.columns import Column
+
+NO_SEAT = -1  # in the hold of a worker that answered through another gateway
 
 
 class Holds(NamedTuple):
@@ -24,9 +24,6 @@ class Holds(NamedTuple):
     def named(self, rows: Column) -> bytes:
         """These as HOLDER rows."""
         return bytes(np.column_stack((self.seats[rows], self.workers[rows])).astype("<i8").tobytes())
-
-    def of(self, attempt: int, seats: Bitmap) -> bytes:
-        return self.named(bitmaps.contains(seats, self.seats) & (self.attempts == attempt))
 
     def packed(self) -> bytearray:
         return bytearray(np.concatenate(self, dtype="i8").data)

@@ -13,6 +13,9 @@ cost most just when the gateway has least to spare. So only its unanswered seats
     the rest    is told once a quarter of the workers have changed, or after a second. A round that may soon
                 close, and awaits some worker, waits a quarter of that.
 
+A round that workers have brought from a lost node has no terms here. A new leader says when each may close,
+and any other may always close soon. Where many rounds may close, their losses wait longer.
+
 A round is wide only where there are workers to spare for it, so no count of its candidates is at stake.
 Any other round is told of a loss at once if it may soon close. Smaller gateways wait less, in proportion.
 """
@@ -21,6 +24,7 @@ import heapq
 import itertools
 import math
 from collections.abc import Iterable
+from operator import attrgetter
 
 from tallyhouse.gateway import lanes
 from tallyhouse.gateway.presence.leases import Changes, connections_of
@@ -29,15 +33,16 @@ from tallyhouse.gateway.seating import _holds
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.assignments import SeatAssignments
 from tallyhouse.model.job import Need
-from tallyhouse.wire.mesh import RoundSeats, Supply
+from tallyhouse.wire.mesh import WIDE_SEATS, RoundSeats, Supply
 
 GATHER_S = 0.25  # for changes that no seal is waiting for, at most,
 GATHER_WORKER_S = 0.0001  # and for each worker
-WIDE_SEATS = 200  # in a round, going by the numbers of those that are here,
-WIDE_HOLDS = 32  # which must be this many
+WIDE_HOLDS = 32  # that a wide round must have here. Their seats' numbers show its width.
 SOON_S = 0.05  # before a wide round may close
 NEAR_SHARE, FAR_SHARE = 0.005, 0.25  # of the workers
 NEAR_GATHERS, FAR_GATHERS = 0.4, 4
+NEAR_ROUNDS = 20  # that may soon close. With more, losses gather for longer in proportion,
+MOST_NEAR_TIMES = 4.0  # up to this
 REFILE_S = 1.0  # at most, between looks at whether a wide round has sealed
 SEARCHED_HOLDS = 100_000  # for losses, in one step
 
@@ -106,8 +111,8 @@ class News:
         is_due = bool(leases) and now - self._noted >= gather_s
         given = self._roster.given
         returned = {lease for lease in regained if given.item(connections_of(lease))}  # and may hold seats
-        has_news = is_due or lost or returned
-        narrow = [round_ for shard in shards for round_ in shard if not round_.is_wide] if has_news else []
+        changed = leases if is_due else lost | returned
+        narrow = list(itertools.chain(*(shard.concerning(changed) for shard in shards if changed)))
         if returned:
             wide = [round_ for round_ in self._wide if round_.awaited and round_.is_wide]
             for index in _holds.find_any([round_.awaited for round_ in wide], returned):
@@ -135,6 +140,11 @@ class News:
             self._wide[round_] = None
             self._file(round_, now)
 
+    def refile(self, round_: Assignment, now: float) -> None:
+        """It may close later than was known."""
+        if round_.is_wide and round_ in self._wide:
+            self._file(round_, now)
+
     def _tell_wide(self, gather_s: float, now: float) -> None:
         while self._turns and self._turns[0][0] <= now:
             self._file(heapq.heappop(self._turns)[2], now)
@@ -150,9 +160,11 @@ class News:
     def _search_near(self, gather_s: float, now: float) -> None:
         """They take turns."""
         near, count, table, left = self._near, self._count, self._roster.table, SEARCHED_HOLDS
-        changes, at = count - NEAR_SHARE * len(self._roster.hellos), now - NEAR_GATHERS * gather_s
+        times = min(MOST_NEAR_TIMES, max(1.0, len(near) / NEAR_ROUNDS))
+        changes = count - times * NEAR_SHARE * len(self._roster.hellos)
+        at = now - times * NEAR_GATHERS * gather_s
         for round_, searched in list(near.items()):
-            if not round_.is_wide:
+            if not round_.is_wide or round_.may_close_at > now + SOON_S:
                 del near[round_]
             elif round_.changes_told == count or (round_.changes_told > changes and round_.described_at > at):
                 continue
@@ -167,7 +179,7 @@ class News:
     def _file(self, round_: Assignment, now: float) -> None:
         self.distant.discard(round_.key)
         if not round_.is_wide:
-            del self._wide[round_]
+            self._wide.pop(round_, None)
             return
         if now < (turn := round_.may_close_at - lanes.WAIT_S):
             self.distant.add(round_.key)
@@ -185,7 +197,7 @@ def _tell_all(round_: Assignment) -> None:
 def _mark(rounds: list[Assignment], leases: set[int]) -> None:
     """Those that have a hold under any of these leases."""
     if rounds and leases:
-        for index in _holds.find_any([round_.rows for round_ in rounds], leases):
+        for index in _holds.find_any(list(map(attrgetter("rows"), rounds)), leases):
             rounds[index].note_change()
 
 

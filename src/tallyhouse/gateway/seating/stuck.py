@@ -93,10 +93,14 @@ class StuckWorkers:
         leases, places = np.concatenate(held), np.repeat(np.arange(len(held)), list(map(len, held)))
         rows = true_at(self._leases.is_open(leases) & is_held[connections_of(leases)])
         connections, places = connections_of(leases[rows]), places[rows]
+        seats = np.concatenate([each.holds.seats for each in rounds])[rows]
         answers = answers.take(true_at(is_held[answers["connection"]]))
         is_theirs = roster.worker[answers["connection"]] == answers["worker"]
         answers = answers.take(true_at(is_theirs & among(answers["key"], keys)))
         answered = np.searchsorted(keys, answers["key"]) * roster.top + answers["connection"]
-        is_owed, latest = ~np.isin(places * roster.top + connections, answered), np.full(roster.top, least)
+        is_owed = ~np.isin(
+            (places * roster.top + connections) << 32 | seats, answered << 32 | answers["seat"]
+        )
+        latest = np.full(roster.top, least)
         np.maximum.at(latest, connections[is_owed], dues[places[is_owed]])
         roster.busy_until[stuck] = np.minimum(roster.busy_until[stuck], latest[stuck])

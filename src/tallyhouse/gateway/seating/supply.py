@@ -1,7 +1,6 @@
 """Counts a gateway's workers and free slots for each need that shards have asked about."""
 
 import math
-from collections import Counter
 from collections.abc import Collection, Container, Iterable
 from itertools import chain
 
@@ -16,7 +15,16 @@ from tallyhouse.gateway.seating.tags import are_several, tags_of
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.model.teams import SHARED
 from tallyhouse.wire.columns import Column, true_at
-from tallyhouse.wire.mesh import AWAY, MOST_POOLS, ROOM_DEPTHS, UNHEARD_SPANS_S, Claim, Supply, is_wide
+from tallyhouse.wire.mesh import (
+    AWAY,
+    MOST_POOLS,
+    ROOM_DEPTHS,
+    UNHEARD_SPANS_S,
+    Claim,
+    SeatSupply,
+    Supply,
+    is_wide,
+)
 
 FEW_NEEDS = 8  # whose supply is counted for every report; each tag of a panel is one
 RECOUNT_S = 0.0004  # between counts, for each further need
@@ -51,6 +59,7 @@ class SupplyCounter:
         self._bench_reviews = 0  # that `_able` takes account of
         self._able = np.zeros(len(roster.worker), "u8")  # workers' ids, as of the last count,
         self._counted_at = -math.inf  # which was then
+        self._spare_tasks = -1  # that would have left every need with ample slots
 
     def uncounted_since(self, panels: Iterable[Need]) -> float:
         """Workers that have come since then are missing from one of these counts, so no grace may end."""
@@ -65,9 +74,15 @@ class SupplyCounter:
             return False
         return now >= self._due or (now >= self._due_for_gains and bool(self._gained(is_count=False)))
 
+    def may_wait(self, new_tasks: int, now: float) -> bool:
+        """Whether results may go ahead of the next count, since the last still shows what rounds can have."""
+        is_recent = new_tasks <= self._spare_tasks and now < self._counted_at + AMPLE_REST_S
+        return is_recent and self._roster.last_return < self._counted_at and not self._gained(is_count=False)
+
     def hurry(self) -> None:
         """The needs have changed."""
         self._due = self._ample_until = -math.inf
+        self._spare_tasks = -1
 
     def count(
         self, needs: Collection[Need], rolls: Container[Need], busy: Container[Need], now: float
@@ -90,10 +105,11 @@ class SupplyCounter:
         narrow = sum(1 + len(need.panel) for need in due if not is_wide(need))
         self._due = now + RECOUNT_S * (narrow - FEW_NEEDS)
         self._due_for_gains = now + RECOUNT_S * (len(needs) - len(self._wide) - FEW_NEEDS)
-        is_ample = not rolls and all(
-            _is_ample(one) for parts in self.supplies.values() for one in parts.values()
-        )
+        counts = [one for parts in self.supplies.values() for one in parts.values()]
+        has_room = not rolls and all(map(_has_room, counts))
+        is_ample = has_room and all(one.able >= AMPLE_WORKERS for one in counts)
         self._ample_until = now + AMPLE_REST_S if is_ample else -math.inf
+        self._spare_tasks = min((one.able for one in counts if one.able), default=-1) if has_room else -1
         self._roster.forget_needs_but({need for parts in self.supplies.values() for need in parts})
 
     def _in_turn(self, busy: Container[Need], now: float) -> list[Need]:
@@ -121,8 +137,8 @@ class SupplyCounter:
                 self.supplies[need] = {part: replace(each, is_outdated=True) for part, each in parts}
 
 
-def _is_ample(supply: Supply) -> bool:
-    return AMPLE_WORKERS <= supply.able == supply.free and supply.room[-1] >= AMPLE_SLOTS * supply.able
+def _has_room(supply: Supply) -> bool:
+    return supply.able == supply.free and supply.room[-1] >= AMPLE_SLOTS * supply.able
 
 
 def _rest_s(supplies: dict[Need, Supply]) -> float:
@@ -132,25 +148,25 @@ def _rest_s(supplies: dict[Need, Supply]) -> float:
 def count_supply(
     roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[Need] = ()
 ) -> Supplies:
-    leavers = leases.leavers
-    out_of_reach = _out_of_reach(roster, roster.able())
+    leavers, is_any_benched = leases.leavers, roster.benching.needs_review
     claims = roster.claims.strongest(now, roster.matches)
     soonest = now + min((claim.need.deadline for claim in claims), default=0.0)
     if claims:
         claimed = np.array([roster.unbenched(roster.matches(claim.need), claim.need) for claim in claims])
-        room = np.frombuffer(_scans.room(roster.table, roster.top, now), "u2")
+        room = _free_slots(roster, now)
 
-    def away_of(need: Need, matches: Column, most: float) -> bytes | None:
+    def away_of(need: Need, matches: Column, most: float) -> tuple[bytes | None, int]:
+        """`Supply.away`, unless they are too many, and `Supply.still_connected`."""
         if most < 0:
-            return None
-        theirs = out_of_reach[matches[out_of_reach]] if len(out_of_reach) else out_of_reach
-        if (count := len(theirs) + leavers.count(need)) > most:
-            return None
-        if not count:
-            return b""
-        here = zip(roster.worker[theirs].tolist(), leases.reached_at[theirs].tolist(), strict=True)
+            return None, 0
+        here, leaver_count = _scans.out_of_reach(roster.table, matches), leavers.count(need)
+        connected = len(here) // AWAY.size
+        if connected + leaver_count > most:
+            return None, 0
+        if not leaver_count:
+            return here, connected
         gone = (each for each in leavers.named(need) if each[0] not in roster.connection_of)
-        return b"".join(AWAY.pack(*each) for each in (*here, *gone))
+        return here + b"".join(AWAY.pack(*each) for each in gone), connected
 
     def pools_of(need: Need, workers: Column) -> tuple[tuple[int, int, int], ...]:
         tags = tags_of(roster, need)[workers]
@@ -158,17 +174,22 @@ def count_supply(
             return ()
         kinds, pools, sizes = np.unique(tags, return_inverse=True, return_counts=True)
         free = np.bincount(pools, roster.free(true_at(workers))).astype(int)
+        if need.seats_each > 1:
+            places, slots = roster.places(need.seats_each)[workers], _free_slots(roster, now)[workers]
+            sizes, free = (np.bincount(pools, each).astype(int) for each in (places, slots.clip(max=places)))
         counted = tuple(zip(kinds.tolist(), sizes.tolist(), free.tolist(), strict=True))
         return counted[: MOST_POOLS + 1]  # one more tells the leader that there are too many
 
-    def claims_on(workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
+    def claims_on(need: Need, workers: Column) -> tuple[tuple[Claim, tuple[int, ...]], ...]:
         """For all claims at once, since a panel has many and each of its tags asks."""
         shared = claimed[:, workers]
-        rooms = (shared @ _SEATS_BY_FREE_SLOTS[room[workers]].astype("f4")).astype(int).tolist()
+        rooms = (shared @ _seats_by_depth(roster, need, room, workers).astype("f4")).astype(int).tolist()
         found = zip(claims, rooms, np.count_nonzero(shared, axis=1).tolist(), strict=True)
         return tuple((claim, tuple(seats)) for claim, seats, is_shared in found if is_shared)
 
     def count(need: Need) -> Supply:
+        if not is_any_benched:
+            return count_within(need)
         deadlines = roster.benching.deadlines(need)
         by_deadline = tuple((deadline, count_within(need.within(deadline))) for deadline in deadlines)
         timeouts = () if need.timeout else roster.benching.timeouts(need)
@@ -181,13 +202,17 @@ def count_supply(
         tally = _scans.tally(roster.table, matches, unbenched, now, soonest, UNHEARD_SPANS_S[:-1])
         live, able, free, moving, unsure, stalled, overdue, given, seats, zones, silent, held, slots = tally
         absent = {
-            cause: sum(workers for kind, workers in kinds.items() if meets(kind, need))
+            cause: sum(workers for kind, workers in kinds.items() if meets(kind, need)) if kinds else 0
             for cause, kinds in leases.absent.items()
         }
         is_called = bool(rolls) and need.untimed.at(ANY_VERSION) in rolls
-        away = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able)
+        away, still_connected = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able)
         has_roll, unheard = is_called or away is not None, (silent[0] + absent[Cause.SILENCE], *silent[1:])
-        matching_able = unbenched & roster.able() if claims or has_roll or need.panel else unbenched
+        matching_able = unbenched & roster.able() if claims or need.panel else unbenched
+        benched = 0 if unbenched is matches else int(np.count_nonzero(matches & ~unbenched & roster.able()))
+        seating = None
+        if need.seats_each > 1:
+            seats, seating = _count_places(roster, need, matches & roster.able(), has_roll, now)
         return Supply(
             live=live,
             able=able,
@@ -196,8 +221,8 @@ def count_supply(
             room=seats,
             given=given,
             excused=unsure + absent[Cause.EXCUSED],
-            claims=claims_on(matching_able) if claims else (),
-            roll=roster.worker[: roster.top][matching_able].tobytes() if has_roll else b"",
+            claims=claims_on(need, matching_able) if claims else (),
+            roll=_scans.able_ids(roster.table, unbenched) if has_roll else b"",
             zones=zones if len(roster.zones) > 1 else b"",
             unheard=unheard if any(unheard) else (),
             stalled=stalled,
@@ -207,6 +232,9 @@ def count_supply(
             away=away or b"",
             is_unnamed=away is None,
             slots=slots,
+            benched=benched,
+            seating=seating,
+            still_connected=still_connected,
         )
 
     def count_by_version(need: Need) -> dict[Need, Supply]:
@@ -214,7 +242,7 @@ def count_supply(
         supply = {need: whole}
         versions = _versions(roster, leases, need) if need.version == ANY_VERSION else []
         for version in versions:
-            is_whole = len(versions) == 1 and not roster.benching.needs_review
+            is_whole = len(versions) == 1 and not is_any_benched
             supply[need.at(version)] = whole if is_whole else count(need.at(version))
         return supply
 
@@ -225,11 +253,35 @@ def count_supply(
     return supplies
 
 
-def _out_of_reach(roster: Roster, able: Column) -> Column:
-    """The connections whose workers are neither able nor draining."""
-    top = slice(roster.top)
-    is_draining = roster.leaving[top] & ~roster.moving[top]
-    return true_at((roster.worker[top] != 0) & ~(able | is_draining))
+def _free_slots(roster: Roster, now: float) -> Column:
+    """As `Supply.room` counts them."""
+    return np.frombuffer(_scans.room(roster.table, roster.top, now), "u2")
+
+
+def _seats_by_depth(roster: Roster, need: Need, free: Column, workers: Column) -> Column:
+    """Each one's part of `Supply.room`."""
+    if need.seats_each == 1:
+        return _SEATS_BY_FREE_SLOTS[free[workers]]
+    wanted = np.outer(roster.places(need.seats_each)[workers], ROOM_DEPTHS)
+    return wanted.clip(max=free[workers, None])
+
+
+def _count_places(
+    roster: Roster, need: Need, staying: Column, has_roll: bool, now: float
+) -> tuple[tuple[int, ...], SeatSupply]:
+    """`Supply.room` and `Supply.seating`. Busy slots are not awaited if overdue tasks may hold them."""
+    top, able = slice(roster.top), roster.unbenched(staying, need)
+    places, free = roster.places(need.seats_each), _free_slots(roster, now)
+    straggling_until = roster.straggling_until[top]
+    is_overdue = (roster.busy_until[top] < now) | (straggling_until > 0) & (straggling_until < now)
+    slots = np.where(is_overdue, free.clip(min=1), roster.capacity[top].clip(max=DEEPEST))
+    seating = SeatSupply(
+        able=int(places[able].sum()),
+        benched=int(places[staying & ~able].sum()),
+        at_once=int(np.minimum(places, slots)[able].sum()),
+        singles=roster.worker[top][able & (places == 1)].tobytes() if has_roll else b"",
+    )
+    return tuple(_seats_by_depth(roster, need, free, able).sum(axis=0).tolist()), seating
 
 
 def _matches(roster: Roster, need: Need) -> Column:
@@ -242,7 +294,12 @@ def _matches(roster: Roster, need: Need) -> Column:
 def _versions(roster: Roster, leases: Leases, need: Need) -> list[str | None]:
     """The commonest among the workers here, and then those of workers that are reconnecting."""
     handler, teams = need.handler, (need.team, SHARED)
-    here = sum((roster.versions.get((team, handler), Counter()) for team in teams), Counter()).most_common()
-    absent = (kind for kind in chain(*leases.absent.values(), leases.leavers.by_kind) if kind.team in teams)
-    away = [version for kind in absent for name, version in kind.handlers if name == handler]
-    return list(dict.fromkeys([version for version, _ in here] + away))[: limits.VERSIONS]
+    here: dict[str | None, int] = {}
+    for team in teams:
+        for version, workers in roster.versions.get((team, handler), {}).items():
+            here[version] = here.get(version, 0) + workers
+    versions = dict.fromkeys(sorted(here, key=here.__getitem__, reverse=True))
+    for kind in chain(*leases.absent.values(), leases.leavers.by_kind):
+        if kind.team in teams:
+            versions |= {version: None for name, version in kind.handlers if name == handler}
+    return list(versions)[: limits.VERSIONS]

@@ -12,6 +12,7 @@ from tallyhouse.model.explaining.panel_causes import short_tag_causes, tags_with
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status
+from tallyhouse.model.source import why_withheld
 from tallyhouse.text import columns, counted, printable, utc
 
 _CLOSED: dict[ClosedBy, str] = {
@@ -104,12 +105,16 @@ def explain(seal: SealRecord, spec: JobSpec) -> Explanation:
 
 def causes(seal: SealRecord, spec: JobSpec) -> list[str]:
     """The likeliest cause first: the input if it is suspect, and then the largest group of seats."""
+    if seal.source and seal.source.withheld:
+        return [f"No worker was asked, since {why_withheld(seal.source.round, seal.source.withheld)}."]
     if seal.cancelled:
         return ["Its input was withdrawn by a cancel before it started. Submit it again to have it graded."]
     groups = sorted([*_owed(seal), *_out_of_the_base(seal, spec)], key=lambda group: -group[0])
     by_label = [f"{counted(seats, 'seat')} {text}" for seats, text in groups if seats]
     fault = ["The cluster had a fault while it was open, which may have cost it time."] * seal.disrupted
-    return [*short_tag_causes(seal), *_suspect_input(seal), *by_label, *fault]
+    is_capped = seal.source is not None and seal.source.status == seal.status == "partial"
+    capped = ["Its source's round was partial, so it can be no better."] * is_capped
+    return [*capped, *short_tag_causes(seal), *_suspect_input(seal), *by_label, *fault]
 
 
 def _running(seal: SealRecord) -> int:
@@ -180,18 +185,25 @@ def _why_unoffered(seal: SealRecord, spec: JobSpec) -> str:
     need = _need(seal, spec)
     if not seal.eligible:
         return f"no live worker had {need}. Start some, or check those names."
-    lacks = list(tags_without_workers(seal)) if seal.panel else []
-    if not seal.panel and seal.eligible < seal.fanout:
+    lacks = list(tags_without_workers(seal, spec.seats_per_worker)) if seal.panel else []
+    if not seal.panel and seal.eligible < spec.workers_for(seal.fanout):
         lacks = [f"only {counted(seal.eligible, 'live worker')} had {need}"]
-    facts = [f"{' and '.join(lacks)}, and a worker takes one seat a round."] if lacks else []
+    each = spec.seats_per_worker
+    seats = "one seat" if each == 1 else f"at most {each:,} seats"
+    facts = [f"{' and '.join(lacks)}, and a worker takes {seats} a round."] if lacks else []
     if seal.benched:
         workers = counted(seal.benched, "matching worker")
         facts.append(f"{workers} could take no seat, being benched or draining. See `tallyhouse status`.")
     elif lacks and not _may_hang(seal):
         facts.append("Add workers, or lower the fan-out.")
     began = f"{counted(seal.eligible, 'live worker')} had {need} when it began"
-    if not facts and seal.retried * (spec.attempts - 1) + seal.fanout - seal.unoffered >= seal.eligible:
+    if (
+        not facts
+        and seal.retried * (spec.attempts - 1) + seal.fanout - seal.unoffered >= seal.eligible * each
+    ):
         return f"{began}, and further attempts at its other seats may have used them all. Add workers."
+    if not facts and each > 1:
+        return f"{began}. One from before 0.9.0 takes a single seat a round, whatever seats_per_worker is."
     return " ".join(facts) or f"{began}, and the seal does not say why no more took part."
 
 

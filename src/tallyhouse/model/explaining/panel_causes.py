@@ -13,9 +13,9 @@ def short_tag_causes(seal: SealRecord) -> list[str]:
     return [_cause(tag, panel[tag]) for tag in seal.short_tags]
 
 
-def tags_without_workers(seal: SealRecord) -> Iterator[str]:
+def tags_without_workers(seal: SealRecord, seats_each: int) -> Iterator[str]:
     for tag, seats in (seal.panel or {}).items():
-        if seats.unoffered and seats.eligible < seats.seats:
+        if seats.unoffered and seats.eligible * seats_each < seats.seats:
             workers = f"only {counted(seats.eligible, 'live worker')}" if seats.eligible else "no live worker"
             yield f"{workers} had tag {tag!r}"
 

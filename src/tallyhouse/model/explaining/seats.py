@@ -1,13 +1,13 @@
 """A sealed round, seat by seat."""
 
+import struct
 from typing import Any, TypedDict
-
-import numpy as np
-from numpy.typing import NDArray
 
 from tallyhouse.model.contributors import kept_values
 from tallyhouse.model.outcome import Code
 from tallyhouse.model.seal import SEAT_STATES, Detail, SealRecord, Trail
+
+_TIME = struct.Struct("<I")
 
 
 class Seat(TypedDict):
@@ -25,26 +25,44 @@ class Seat(TypedDict):
 
 def seats_of(seal: SealRecord, detail: Detail) -> list[Seat]:
     """`detail` has its names and values. Late work has no seat in the round that it joined."""
-    others = [state for state in SEAT_STATES[1:] if getattr(seal, state)]
+    others = [state for state in SEAT_STATES[1:] if getattr(seal, state)] if seal.fresh < seal.fanout else []
     state = others[0] if len(others) == 1 else None
     error = next(iter(seal.failures)) if state == "failed" and len(seal.failures) == 1 else None
-    tags: list[str | None] = [tag for tag, part in (seal.panel or {}).items() for _ in range(part.seats)]
-    seats = [
-        Seat(
-            seat=seat, tag=tag, worker=None, state=state, attempts=None, seconds=None, value=None, error=error
-        )
-        for seat, tag in enumerate(tags or [None] * seal.fanout)
-    ]
+    seats = _blank(seal, state, error)
     if detail.trail:
         _follow(detail.trail, detail.names, seats)
-    rows = detail.rows().tolist()
+    rows = list(detail.listed())
     values = kept_values(detail.values) if detail.values else [None] * len(rows)
-    for (origin, seat, worker), value in zip(rows, values, strict=True):
+    for (origin, number, worker), value in zip(rows, values, strict=True):
         if origin == seal.round:
-            seats[seat].update(
-                {"worker": detail.names[worker], "state": "fresh", "value": value, "error": None}
-            )
+            seat = seats[number]
+            seat["worker"], seat["value"] = detail.names[worker], value
+            seat["state"], seat["error"] = "fresh", None
     return seats
+
+
+def unknown_seats(seal: SealRecord) -> list[Seat]:
+    """Of a round whose contributors have expired."""
+    return _blank(
+        seal, next((each for each in SEAT_STATES if getattr(seal, each) == seal.fanout), None), None
+    )
+
+
+def _blank(seal: SealRecord, state: str | None, error: str | None) -> list[Seat]:
+    tags = [tag for tag, part in seal.panel.items() for _ in range(part.seats)] if seal.panel else None
+    return [
+        {
+            "seat": seat,
+            "tag": tags[seat] if tags else None,
+            "worker": None,
+            "state": state,
+            "attempts": None,
+            "seconds": None,
+            "value": None,
+            "error": error,
+        }
+        for seat in range(len(tags) if tags else seal.fanout)
+    ]
 
 
 def no_input(seal: SealRecord) -> str:
@@ -57,15 +75,17 @@ def no_input(seal: SealRecord) -> str:
 
 
 def _follow(trail: Trail, names: dict[int, str], seats: list[Seat]) -> None:
-    attempts = 1 + sum((_mask(layer, len(seats)) for layer in trail.attempts), np.zeros(len(seats), int))
+    attempts = [1] * len(seats)
+    for layer in trail.attempts:
+        for seat in _numbers(layer, len(seats)):
+            attempts[seat] += 1
     for label, packed in trail.labels.items():
-        mask = _mask(packed, len(seats))
-        attempts -= mask * (label in ("waiting", "unoffered"))
-        for seat in np.flatnonzero(mask).tolist():
+        for seat in _numbers(packed, len(seats)):
+            attempts[seat] -= label in ("waiting", "unoffered")
             seats[seat]["state"] = label if label in SEAT_STATES else "owed"
-    for each, count in zip(seats, attempts.tolist(), strict=True):
+    for each, count in zip(seats, attempts, strict=True):
         each["attempts"] = count
-    for each, milliseconds in zip(seats, np.frombuffer(trail.times, "<u4").tolist(), strict=False):
+    for each, (milliseconds,) in zip(seats, _TIME.iter_unpack(trail.times), strict=False):
         each["seconds"] = (milliseconds - 1) / 1000 if milliseconds else None
     for seat, worker, code in trail.failures:
         if seats[seat]["state"] == "failed":
@@ -74,7 +94,7 @@ def _follow(trail: Trail, names: dict[int, str], seats: list[Seat]) -> None:
             )
 
 
-def _mask(packed: bytes, count: int) -> NDArray[np.uint8]:
-    return np.unpackbits(
-        np.frombuffer(packed.ljust(count // 8 + 1, b"\0"), "u1"), count=count, bitorder="little"
-    )
+def _numbers(packed: bytes, count: int) -> list[int]:
+    """Of the first so many seats."""
+    bits = f"{int.from_bytes(packed, 'little'):b}"[::-1]
+    return [seat for seat, bit in enumerate(bits[:count]) if bit == "1"]

@@ -11,12 +11,14 @@ import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from operator import attrgetter
 from pathlib import Path
 from typing import TypeVar
 
 from tallyhouse.cluster.tasks import next_beat
 from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.errors import Unavailable
+from tallyhouse.replica.history.growth import Growth
 from tallyhouse.replica.history.healing import Healer
 from tallyhouse.replica.history.peers import Peers
 from tallyhouse.storage import spans
@@ -30,6 +32,7 @@ from tallyhouse.wire.history import (
     DROP,
     JOB_BYTES,
     Copy,
+    CopyFiles,
     HistoryCall,
     HistoryReply,
     Keeping,
@@ -44,6 +47,8 @@ WRITE_EVERY_S = 1.0
 WRITE_EARLY_BYTES = 4 << 20
 MANY_RECORDS = 32  # in one run. While there are readers, the disk's thread takes them in without delay.
 STEP_PAUSE_S = 0.02  # between steps of about 1 MiB, so that catching up leaves the disk to the log
+PIECE_PAUSE_S = 0.04  # between pieces of a crowd's names, which leaves the loop nine tenths of its time,
+MOST_PIECES = 64  # for this many before a write
 RETRY_S = 0.2
 STALL_S = 10.0  # a disk that has finished no write for this long is not waited for
 READ_PATIENCE_S = 0.5
@@ -69,6 +74,7 @@ class Archive:
         self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
         self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
         self.keeping: Callable[[], Keeping] = Keeping  # from any thread
+        self.growth = Growth()
         self._measure_disk()
         with contextlib.suppress(OSError):  # `run` tries again, and raises the alarm
             self._history.scrub()
@@ -76,6 +82,15 @@ class Archive:
     @property
     def whole(self) -> bool:
         return not self._history.gaps()
+
+    @property
+    def sizes(self) -> dict[int, int]:
+        """Bytes by job, as of the last write or `measure`."""
+        return self._history.sizes
+
+    @property
+    def has_all_sizes(self) -> bool:
+        return self._history.is_counted and self.whole
 
     @property
     def alarm(self) -> str:
@@ -136,7 +151,7 @@ class Archive:
         self._disk.submit(self._history.disown, last).result()
 
     def set_aside(self) -> None:
-        """It blocks, and is for a state that was astray."""
+        """It blocks, and is for a state that was corrupt."""
         self._disk.submit(self._history.start_afresh, True).result()
 
     def heed(self, term: Callable[[], int]) -> None:
@@ -159,7 +174,7 @@ class Archive:
     async def answer(self, call: HistoryCall, patience_s: float | None = None) -> HistoryReply:
         """This replica's own evidence. A failed or stalled disk has none."""
         self._read_at = time.monotonic()
-        if isinstance(call, Copy) and not self._is_stuck:  # no reader waits for it
+        if isinstance(call, Copy | CopyFiles) and not self._is_stuck:  # no reader waits for it
             patience_s = patience_s or STALL_S
         try:
             async with asyncio.timeout(patience_s or READ_PATIENCE_S):
@@ -195,6 +210,18 @@ class Archive:
                 found.append((key, body))
         return found
 
+    async def measure(self) -> None:
+        """Bring `sizes` and `growth` up to date. A failed or stalled disk leaves the sizes as they were."""
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(READ_PATIENCE_S):
+                await self._on_disk(self._history.measure)
+        self._note_growth()
+
+    def _note_growth(self) -> None:
+        freed = self._history.trims.freed
+        totals = {job: self.sizes.get(job, 0) + freed[job] for job in self.sizes.keys() | freed.keys()}
+        self.growth.note(totals if self.has_all_sizes else None, time.monotonic())
+
     async def strays(self) -> list[Row]:
         return await self._on_disk(self._history.strays)
 
@@ -217,8 +244,7 @@ class Archive:
     async def get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
         """The bodies of as many of the first keys as one reply holds, and at least one."""
         keys, rows = await self._look_up(keys, max_bytes, must_exist)
-        now, keeping = self.clock(), self.keeping()
-        return [_body(rows, key, now, keeping) for key in keys]
+        return [row.body if row else None for row in _live(rows, keys, self.clock(), self.keeping())]
 
     async def _look_up(
         self, keys: list[bytes], max_bytes: int, must_exist: bool
@@ -227,6 +253,8 @@ class Archive:
         head = self._history.head
 
         def enough(replies: list[HistoryReply]) -> bool:
+            if not must_exist and _cover(replies, head, 0):
+                return True
             rows = _newest(replies)
             seqs = [rows[key].seq if key in rows else 0 for key in _answered(keys, replies)]
             doubted = must_exist and 0 in seqs and not _cover(replies[1:], head, 0)
@@ -234,10 +262,8 @@ class Archive:
 
         replies = await self._gather(Lookup(keys, max_bytes), enough)
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
-        if must_exist:
-            keeping = self.keeping()
-            live = [rows[key] for key in keys if _body(rows, key, now, keeping) is not None]
-            await self._repair(replies[0], live)
+        if must_exist and len(replies) > 1:
+            await self._repair(replies[0], list(filter(None, _live(rows, keys, now, self.keeping()))))
         return keys, rows
 
     async def _list(self, start: bytes, end: bytes) -> list[bytes]:
@@ -275,13 +301,23 @@ class Archive:
             if has_chores := time.monotonic() >= chores_at:
                 chores_at = time.monotonic() + WRITE_EVERY_S
             try:
+                await self._take_in_names()
                 more_due = await self._on_disk(self._write, self.clock(), has_chores)
                 self._write_error, self._wrote_at = "", time.monotonic()
             except OSError as error:
                 self._write_error = str(error)
+            if has_chores:
+                self._note_growth()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(STEP_PAUSE_S if more_due else WRITE_EVERY_S):
                     await self._crowded.wait()
+
+    async def _take_in_names(self) -> None:
+        """When a fleet starts work, every replica has thousands, and one write would slow its commits."""
+        for _ in range(MOST_PIECES):
+            if self._write_error or self.is_behind or not await self._on_disk(self._history.take_in_piece):
+                return
+            await asyncio.sleep(PIECE_PAUSE_S)
 
     async def _keep_up(self) -> None:
         while await self._is_piling_up.wait():
@@ -294,7 +330,7 @@ class Archive:
         if has_chores:
             self._measure_disk()
             self._history.scrub()
-        more_due = self._history.write(now, self.keeping())
+        more_due = self._history.write(now, self.keeping().for_sweep())
         return more_due | self._history.sweep(self.prefix_bytes, self.is_orphan)
 
     async def _keep_healing(self) -> None:
@@ -337,16 +373,22 @@ def _answered(keys: list[bytes], replies: list[HistoryReply]) -> list[bytes]:
 
 
 def _newest(replies: list[HistoryReply]) -> dict[bytes, Row]:
-    rows = sorted((row for reply in replies for row in reply.rows), key=lambda row: row.seq)
+    rows = sorted((row for reply in replies for row in reply.rows), key=attrgetter("seq"))
     return {row.key: row for row in rows}
 
 
-def _body(rows: dict[bytes, Row], key: bytes, now: float, keeping: Keeping) -> bytes | None:
-    row = rows.get(key)
-    if row is None or keeping.has_expired(row, now):
-        return None
-    is_dropped = any(order.seq > row.seq and keeping.has_expired(order, now) for order in _orders(rows, key))
-    return None if is_dropped else row.body
+def _live(rows: dict[bytes, Row], keys: list[bytes], now: float, keeping: Keeping) -> list[Row | None]:
+    """Each key's row, unless that has expired or been dropped."""
+    has_orders = max(rows, default=b"") >= DROP
+
+    def is_gone(row: Row) -> bool:
+        if keeping.has_expired(row, now):
+            return True
+        return has_orders and any(
+            order.seq > row.seq and keeping.has_expired(order, now) for order in _orders(rows, row.key)
+        )
+
+    return [None if row is None or is_gone(row) else row for row in map(rows.get, keys)]
 
 
 def _orders(rows: dict[bytes, Row], key: bytes) -> Iterator[Row]:

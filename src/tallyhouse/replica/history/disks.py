@@ -1,12 +1,21 @@
-"""The room on the disks of a shard's replicas. Each tells the others, so that any leader knows at once."""
+"""The room on the disks of a shard's replicas. Each tells the others, so that any leader knows at once.
+
+No round opens in the last RESERVE_BYTES. Before that, each job must leave room in proportion to its history,
+so the one that has filled the disks stops first, and smaller ones go on: see journal/bounded-disks.md.
+"""
 
 import math
 
+from tallyhouse.model.view import View
 from tallyhouse.replica.history.archive import Archive
+from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.text import size
 from tallyhouse.wire.disks import RESERVE_BYTES, DiskRoom
 from tallyhouse.wire.transport.link import Link
 
 STEP = 1.02  # by which factor the room changes before it is told again
+LEFT_SHARE = 0.1  # of its history's size, that a large job leaves free
+CURE = "see `tallyhouse du`, and free some with `tallyhouse job trim`"
 
 
 class Disks:
@@ -14,6 +23,7 @@ class Disks:
         self._node, self._archive = node, archive
         self._heard: dict[Link, int] = {}  # free bytes
         self._told: dict[Link, int] = {}  # in steps
+        self._scarce: tuple[float, str] = math.inf, ""  # free bytes and a node. A majority has no more.
 
     @property
     def fullest(self) -> tuple[int, str]:
@@ -29,8 +39,23 @@ class Disks:
 
     def refusal(self, members: list[str]) -> str:
         """Likewise as the leader, which needs a majority with room to seal it."""
-        short = [node for node, free in self._free().items() if node in members and free < RESERVE_BYTES]
-        return self.own_refusal or (_lack(*self.fullest) if 2 * len(short) >= len(members) else "")
+        known = sorted((free, node) for node, free in self._free().items() if node in members)
+        middle = (len(members) - 1) // 2
+        self._scarce = known[middle] if 0 <= middle < len(known) else (math.inf, "")
+        return self.own_refusal or (_lack(*self.fullest) if self._scarce[0] < RESERVE_BYTES else "")
+
+    def share_refusal(self, job: Job, view: View) -> str:
+        """Why this one job may open no round, as of the last `refusal`."""
+        if view.team_max_bytes and job.spec.team in view.full_teams:
+            whose = f"team {job.spec.team!r} has" if job.spec.team else "the jobs with no team have"
+            return f"{whose} filled a team's share of the disks, {size(view.team_max_bytes)}; {CURE}"
+        (free_bytes, node), held_bytes = self._scarce, self._archive.sizes.get(job.id, 0)
+        if free_bytes >= RESERVE_BYTES + min(held_bytes, max(RESERVE_BYTES, LEFT_SHARE * held_bytes)):
+            return ""
+        return (
+            f"job {job.name!r} has {size(held_bytes)} of history, so the last {size(free_bytes)} "
+            f"of disk on node {node} is left for smaller jobs; {CURE}"
+        )
 
     def hear(self, link: Link, room: DiskRoom) -> None:
         self._heard[link] = room.free_bytes
@@ -51,4 +76,4 @@ class Disks:
 def _lack(free_bytes: int, node: str) -> str:
     if free_bytes >= RESERVE_BYTES:
         return ""
-    return f"node {node} has only {free_bytes >> 20} MiB of disk free; make room"
+    return f"node {node} has only {free_bytes >> 20} MiB of disk free; make room, or {CURE}"

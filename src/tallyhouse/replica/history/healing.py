@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.replica.history.peers import Peers
+from tallyhouse.replica.history.refilling import Refiller
 from tallyhouse.storage import spans
 from tallyhouse.storage.history import History
 from tallyhouse.wire.history import Copy, HistoryReply, Lookup, Spans
@@ -32,6 +33,7 @@ class Healer:
         self.is_stuck = False  # no replica within reach has some of the gaps
         self.numbered_otherwise: set[str] = set()  # peers from which it must not copy
         self._history, self._peers, self._on_disk = history, peers, on_disk
+        self._refiller = Refiller(history, peers, on_disk)
         self._helper = ""  # the peer that last had something
         self._absent: set[str] = set()  # those that had no link when last asked
         self._gone: set[str] = set()
@@ -57,6 +59,7 @@ class Healer:
         if not gaps:
             history.damage, self.is_stuck, self._abandoned, self._replay_at = "", False, (), math.inf
             self.numbered_otherwise.clear()
+            self._refiller.reset()
             return salvaged
         replies, absent, call = [], set(), await self._on_disk(history.copy_call, gaps)
         for node in sorted(self._peers.names, key=lambda node: node != self._helper):
@@ -104,6 +107,7 @@ class Healer:
             if everything and not spans.without(history.gaps(), everything.held):
                 await self._on_disk(history.discard_damaged)
         await self._on_disk(history.absorb, reply)
+        await self._refiller.after_step(node)
 
     def _replay_if_due(self) -> None:
         if not self._history.shed():

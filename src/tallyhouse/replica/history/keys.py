@@ -8,9 +8,8 @@ that are in memory, which is why the leader looks before it logs.
 
 from msgspec.structs import replace
 
-from tallyhouse import limits, values
-from tallyhouse.errors import Conflict, Overloaded
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version, has_no_version, share_of
+from tallyhouse import values
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, share_of
 from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.history import unspooling
@@ -20,13 +19,9 @@ from tallyhouse.rounds.replicated.jobs import input_hash_of
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.spooling.blocks import with_terms
-from tallyhouse.rounds.replicated.state import Job, Queued, is_unchosen
-from tallyhouse.rounds.replicated.versions import unchosen
+from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
-
-SAMPLE_ROUNDS = 32
-SAMPLE_BYTES = 2 * limits.MIB
 
 
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
@@ -58,7 +53,7 @@ async def all_rounds(
     Those that were withdrawn or have expired are left out. But `last` stays to show the key's current input,
     and so does one that the key went back to, under the judges of the round that it displaced.
     """
-    is_expired = max(last.expires, job.needs_until(last.round)) <= archive.clock()
+    is_expired = has_expired(job, last, archive.clock())
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
     if call and call.retry == "thin" and _has_waves(job) and last.status in ("complete", "partial"):
         is_described &= last.is_thin  # or else only its seal can tell
@@ -89,46 +84,22 @@ async def all_rounds(
     return sorted(rounds, key=lambda asked: _place(asked.round, order))
 
 
-async def sample_graders(archive: Archive, job: Job) -> list[str | None]:
-    """The versions of some grades of keys under the job's needs, from evenly spread rounds."""
-    graders, size = [], 0
-    for number in range(1, job.sealed + 1, job.sealed // SAMPLE_ROUNDS + 1):
-        [body] = await archive.get([records.seal_key(job.id, number)])
-        if body is not None:
-            seal = records.seal_decoder.decode(body)
-            if seal.key and seal.status != "short" and seal.needs in (None, job.spec.need.tags):
-                graders.append(seal.graded_by)
-            if (size := size + len(body)) > SAMPLE_BYTES:
-                break
-    return [version for version in graders if version not in (ANY_VERSION, UNDECIDED)]
+def has_expired(job: Job, last: Asked, now: float) -> bool:
+    return last.round <= job.trimmed or (last.expires <= now and job.needs_until(last.round) <= now)
 
 
-def version_for(machine: Machine, job: Job, number: int) -> str | None:
-    """An input that follows this round, which may be unchosen. UNDECIDED unless it is queued or open."""
-    if round_ := machine.open.get(round_key(job.id, number)):
-        is_in_run = is_unchosen(round_.asked.version) and not round_.spec.version
-        return unchosen.as_bound(job, round_.asked.version, number) if is_in_run else round_.version
-    if not job.opened < number <= job.submitted:
-        return UNDECIDED
-    if (queued := job.queued(number)).is_withdrawn:
-        raise Conflict(has_no_version(number))
-    return queued.version
-
-
-def check_in_run(machine: Machine, job: Job, call: Submit, found: Asked) -> None:
-    """A call that insists on its run's version can take no other round's grade until that has one."""
-    if not call.insists or not is_unchosen(asked := call.run_version) or job.spec.version:
-        return
-    may_differ = found.has_grade and found.version not in (UNDECIDED, unchosen.trying(asked))
-    if may_differ and version_for(machine, job, found.round) != asked:
-        raise Overloaded(
-            f"key {call.key!r} has a round by {describe_version(found.version)}, and round "
-            f"{call.follows} has yet to get its version. Send it again once that has sealed"
-        )
+async def rounds_by_key(
+    machine: Machine, archive: Archive, job: Job, keys: list[str]
+) -> dict[str, list[Asked]]:
+    """Of those that have any."""
+    labels = {key: records.key_label(key) for key in keys}
+    found = await latest(machine, archive, job, list(labels.values()))
+    lasts = {key: found[label] for key, label in labels.items() if label in found}
+    return {key: await all_rounds(machine, archive, job, key, last) for key, last in lasts.items()}
 
 
 def _has_waves(job: Job) -> bool:
-    """A seal's fan-out is then that of the waves that were offered, and not the whole."""
+    """A seal from before format 10 then has only the fan-out of the waves that were offered."""
     return bool(job.spec.wave or job.first_spec.wave)
 
 
@@ -161,7 +132,7 @@ def _unsealed(machine: Machine, job: Job, number: int, spooled: dict[int, Queued
 def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) -> list[Asked]:
     """It is empty if the seal's version cannot be told."""
     asked = records.asked_by(seal, input_hash, job.spec)
-    if _has_waves(job) and seal.closed_by != "decided" and seal.fresh < seal.fanout:
+    if _has_waves(job) and not seal.most_seats and seal.closed_by != "decided" and seal.fresh < seal.fanout:
         asked.is_thin |= seal.fresh < share_of(job.spec.quorum, job.spec.fanout)
     if asked.needs is None:
         asked.needs = job.spec.need.tags if job.needs_in_format_2 is None else job.needs_in_format_2

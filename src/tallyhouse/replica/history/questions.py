@@ -11,16 +11,12 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, JobClosed
-from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, describe_version
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
 from tallyhouse.rounds.replicated.records import Asked
-from tallyhouse.rounds.replicated.state import FrozenEarlier, Job, is_unchosen
-from tallyhouse.rounds.replicated.versions import unchosen
-from tallyhouse.text import counted
+from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
 from tallyhouse.wire.calls import Insisting, Submit
 
 
@@ -47,6 +43,10 @@ def is_unbound(asked: Asked) -> bool:
     return asked.version == UNDECIDED and asked.status == "unsealed"
 
 
+def names_version(call: Insisting) -> bool:
+    return bool(call.version) and not call.is_chosen
+
+
 def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Judges:
     """If neither the job nor the call names a version, any that is served will do, or with none served, any.
 
@@ -57,14 +57,8 @@ def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Jud
     if spec.version is not None:
         return Judges(frozenset([spec.version]), spec.need.tags)
     versions = served if call.version == UNDECIDED else [call.version]
-    is_named = call.version != UNDECIDED and not call.is_chosen
+    is_named = names_version(call)
     return Judges(frozenset([*versions, UNDECIDED]) if versions else None, spec.need.tags, is_named)
-
-
-def with_runs_version(job: Job, call: Submit) -> Submit:
-    """If the shard has chosen one, so that no other version's grade answers it."""
-    version = unchosen.as_bound(job, call.run_version, call.follows)
-    return call if is_unchosen(version) or job.spec.version else replace(call, version=version)
 
 
 def check_judges(job: Job, call: Insisting) -> None:
@@ -76,23 +70,6 @@ def check_judges(job: Job, call: Insisting) -> None:
         )
     if call.needs is not None and set(call.needs) != set(spec.needs):
         raise Conflict(f"job {job.name!r} needs {list(spec.needs)}, and this call is for {list(call.needs)}")
-
-
-def lack_of_workers(spec: JobSpec, call: Insisting, live: dict[str | None, int]) -> str:
-    """How the live workers of the call's judges fall short of the floor, or "". `live` is by version."""
-    is_bound = spec.version is None and call.version != UNDECIDED
-    count = live.pop(call.version, 0) if is_bound else max(live.values(), default=0)
-    if count >= spec.floor_count:
-        return ""
-    wanted = replace(spec, version=call.version) if is_bound else spec
-    lack = (
-        f"its floor needs {counted(spec.floor_count, 'live worker')} with {wanted.worker_needs}, "
-        f"and there {'is' if count == 1 else 'are'} {count:,}"
-    )
-    others = [f"{n:,} with {describe_version(version)}" for version, n in live.items() if n and is_bound]
-    if not others:
-        return lack
-    return f"{lack}. Live: {', '.join(others)}. A call keeps to one version, so start again to use another"
 
 
 def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> Asked | None:
@@ -112,6 +89,22 @@ def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Aske
     return None if is_wanting or best.round == call.instead_of else best
 
 
+def kind_of_repeat(call: Submit, last: Asked) -> tuple[object, ...] | None:
+    """For a call that only repeats the input of its key's one round, which is complete. Otherwise None.
+
+    Unless that round has expired, whether it answers the call then depends only on the judges of the two.
+    So a run of like repeats is decided once.
+    """
+    if call.resent or call.replace or call.instead_of or call.raw_hash or call.retry == "thin":
+        return None
+    is_whole = last.status == "complete" and last.needs is not None and last.version != ANY_VERSION
+    if not is_whole or last.earlier:
+        return None
+    if call.input_hash != last.input_hash or call.request == last.request:
+        return None
+    return last.version, last.needs, call.version, call.needs, call.is_chosen
+
+
 def is_current(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
     return next((asked.input_hash for asked in rounds if judges.were_asked(asked)), None) == input_hash
 
@@ -125,6 +118,14 @@ def answer_of(judges: Judges, rounds: list[Asked]) -> Asked:
     """The round whose seal is the key's. If these judges were given no input, it is the key's first round."""
     theirs = [asked for asked in rounds if judges.were_asked(asked)] or rounds[:1]
     return _best_of([asked for asked in theirs if asked.input_hash == theirs[0].input_hash])
+
+
+def has_one_answer(job: Job, rounds: list[Asked]) -> bool:
+    """Whether the key's seal is the same whichever versions are served."""
+    if len(rounds) < 2:
+        return True
+    choices = [None, *(frozenset([version, UNDECIDED]) for version in {UNDECIDED, *asked_of(job, rounds)})]
+    return len({answer_of(Judges(each, job.spec.need.tags), rounds).round for each in choices}) == 1
 
 
 def _best_of(rounds: list[Asked]) -> Asked:
@@ -162,40 +163,38 @@ def graders_of(job: Job, rounds: list[Asked]) -> list[str | None]:
     return [asked.version for asked in graded if asked.version not in (ANY_VERSION, UNDECIDED)]
 
 
-def keys_graded(job: Job, by_key: Iterable[list[Asked]], until: int) -> Counter[str | None]:
-    """By version, up to that round. A key counts once, however many of its inputs a version has graded."""
-    earlier = ([asked for asked in rounds if asked.round <= until] for rounds in by_key)
-    return Counter(version for rounds in earlier for version in dict.fromkeys(graders_of(job, rounds)))
-
-
-def stored_versions(job: Job, by_key: list[list[Asked]], graded: Counter[str | None]) -> list[str | None]:
-    """Those whose grades of these keys a run could take while none is served. `graded` is `keys_graded`.
-
-    A closed job can ask no more, so they are the ones with a round for most keys, short or not.
-    """
+def asked_of(job: Job, rounds: Iterable[Asked]) -> set[str | None]:
+    """The versions of all the rounds under the job's needs, short ones too."""
     tags = job.spec.need.tags
-    by_key = [[asked for asked in rounds if asked.needs == tags] for rounds in by_key]
-    if sum(any(map(is_unattributed, rounds)) for rounds in by_key) > graded.total():
-        return [None]
-    counts = Counter(version for rounds in by_key for version in {asked.version for asked in rounds})
-    most = max((counts[version] for version in graded), default=0)
-    return [version for version in graded if job.takes_inputs or counts[version] == most]
+    return {asked.version for asked in rounds if asked.needs == tags} - {ANY_VERSION, UNDECIDED}
+
+
+def stored_version(job: Job, by_key: Iterable[list[Asked]], present: list[str | None]) -> str | None:
+    """Whose rounds a run reads while no version is served, which costs nothing. UNDECIDED if none has any.
+
+    It is the one that has graded most of these keys. A closed job can ask no more, so short rounds count too.
+    If some versions are `present`, with too few workers as yet, it is one of those.
+    """
+    graded, asked = Counter[str | None](), Counter[str | None]()
+    for rounds in by_key:
+        rounds = [each for each in rounds if each.needs == job.spec.need.tags and each.version != ANY_VERSION]
+        rounds = [each for each in rounds if not is_unbound(each)]
+        asked.update(dict.fromkeys([each.version or None for each in rounds], 1))
+        graded.update(dict.fromkeys([each.version or None for each in rounds if each.has_grade], 1))
+
+    def merit(version: str | None) -> tuple[int, ...]:
+        return 0 if job.takes_inputs else asked[version], graded[version], version == job.last_version
+
+    return max(present or graded or asked, key=merit, default=UNDECIDED)
 
 
 def check_not_closed_on_another(job: Job, call: Submit, rounds: list[Asked]) -> None:
     """For a call that none of its key's rounds answers."""
-    if job.takes_inputs or call.only_finds or not call.is_chosen or job.spec.version is not None:
+    is_unnamed_run = call.is_backlog and not names_version(call) and job.spec.version is None
+    if job.takes_inputs or call.only_finds or not is_unnamed_run:
         return
     if others := graders_of(job, [each for each in rounds if each.input_hash == input_hash_of(call)]):
         raise JobClosed(
             f"job {job.name!r} is closed, and {describe_version(others[0])} graded key {call.key!r}. "
             "A call keeps to one version, so name that one, or read the key's seal"
         )
-
-
-def version_of_shorts(job: Job, rounds: list[Asked]) -> str | None:
-    """That under which a call finds these rounds, which have no grade. UNDECIDED has it wait for workers."""
-    if not rounds and job.takes_inputs:
-        return UNDECIDED
-    versions = [asked.version for asked in rounds if asked.version != UNDECIDED]
-    return job.last_version if job.last_version in versions else next(iter(versions), None)

@@ -21,9 +21,10 @@ from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
 from tallyhouse.replica.history.recent import RecentSeals
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.following.links import has_run_dry
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
-from tallyhouse.storage.history_file import PAGE_ROWS
+from tallyhouse.storage.history_file import LOOKUP_KEYS
 from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadSeals, Recall, Seals
 from tallyhouse.wire.mesh import RESULT, round_key
 
@@ -38,6 +39,7 @@ class Reads:
         self._shard, self._archive, self._recent, self._confirmer = shard, archive, recent, confirmer
         self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
         self._counts: dict[int, tuple[int, int]] = {}  # of those jobs, as their waits began
+        self._trace: int | None = None  # the machine's, when those were last compared
         # By epoch and job: how many were short, and the latest of them.
         self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
 
@@ -48,10 +50,19 @@ class Reads:
             if seal.job_id in self._waiting:
                 self.wake(seal.job_id, [seal])
         self._follow_shorts(seals)
-        for job_id, counts in list(self._counts.items()):
-            if not self._shard.leader or job_id not in self._waiting or self._counts_of(job_id) != counts:
-                self.wake(job_id)
+        if self._counts:
+            self._wake_changed()
         return len(self._waiting) < waiting
+
+    def _wake_changed(self) -> None:
+        """Only an entry changes a job's counts, and most steps apply none."""
+        shard = self._shard
+        if shard.leader and shard.machine.trace == self._trace:
+            return
+        self._trace = shard.machine.trace
+        for job_id, counts in list(self._counts.items()):
+            if not shard.leader or job_id not in self._waiting or self._counts_of(job_id) != counts:
+                self.wake(job_id)
 
     def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
         self._counts.pop(job_id, None)
@@ -86,7 +97,7 @@ class Reads:
         since = None if self._is_to_come(call) else arrived
         job = await self.job(call.job, first[0] if first else math.inf, since)
         most = min(call.limit, PAGE_SEALS)
-        numbers, is_over = ready_rounds(job, call, most + 1), _is_over(job, call)
+        numbers, is_over = ready_rounds(job, call, most + 1), self._is_over(job, call)
         if numbers == [seal.round for seal in seals] or not numbers:
             return Seals(seals[: len(numbers)], is_over)
         bodies = await self._stored(job, numbers[:most])
@@ -110,6 +121,10 @@ class Reads:
                 break
         raise Expired(f"the latest short round of job {job.name!r} has expired")
 
+    async def seal(self, job_id: int, number: int) -> tuple[Job, SealRecord]:
+        _check_settled(job := await self.job(job_id, number), number)
+        return job, records.seal_decoder.decode((await self._stored(job, [number]))[0])
+
     async def detail(self, call: ReadDetail) -> Detail:
         job = await self._job_that_sealed(call)
         await self._stored(job, [call.round])
@@ -120,27 +135,26 @@ class Reads:
         if not call.values:
             detail.values = detail.trail = None
         if call.names:
-            detail.names = await self._names(sorted(set(detail.workers())))
+            detail.names = await self.names(sorted(set(detail.workers())))
         return detail
 
     async def details(self, call: ReadDetails) -> list[Detail | None]:
         job = await self.job(call.job, max(call.rounds))
-        for number in call.rounds:
-            _check_settled(job, number)
-        keys = [records.detail_key(job.id, number) for number in call.rounds]
+        _check_settled(job, *call.rounds)
+        keys = records.detail_keys(job.id, call.rounds)
         bodies = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
         numbers = call.rounds[: len(bodies)]
-        if len(self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock())) < len(numbers):
-            keys = [records.seal_key(job.id, number) for number in numbers]
+        if len(self._recent_seals(job, numbers)) < len(numbers):
+            keys = records.seal_keys(job.id, numbers)
             seals = await self._archive.get_first(keys, PAGE_BYTES, must_exist=True)
             bodies = [seal and body for seal, body in zip(seals, bodies, strict=False)]  # they may outlive it
-        details, workers = list[Detail | None](), list[list[int]]()
+        details, workers, count = list[Detail | None](), list[list[int]](), 0
         for body in bodies:
             details.append(detail := None if body is None else records.detail_decoder.decode(body))
-            workers.append(detail.rows()["worker"].tolist() if detail and call.names else [])
-            if sum(map(len, workers)) > PAGE_NAMES:
+            workers.append([worker for _, _, worker in detail.listed()] if detail and call.names else [])
+            if (count := count + len(workers[-1])) > PAGE_NAMES:
                 break
-        names = await self._names(sorted(set().union(*workers)))
+        names = await self.names(sorted(set().union(*workers)))
         for detail, some in zip(details, workers, strict=True):
             if detail:
                 detail.names = {worker: names[worker] for worker in some}
@@ -149,8 +163,7 @@ class Reads:
 
     async def inputs(self, call: ReadInputs) -> list[bytes | None]:
         job = await self.job(call.job, max(call.rounds))
-        for number in call.rounds:
-            _check_settled(job, number)
+        _check_settled(job, *call.rounds)
         if not job.has_kept_inputs:
             return [None] * len(call.rounds)
         keys = [records.kept_input_key(job.id, number) for number in call.rounds]
@@ -195,13 +208,17 @@ class Reads:
     def _counts_of(self, job_id: int) -> tuple[int, int]:
         """Rounds that settled while queued can seal, and end their job, in an entry that has no seal."""
         job = self._shard.machine.jobs.get(job_id)
-        return (job.sealed, job.ended) if job else (0, True)
+        return (job.sealed, has_run_dry(self._shard.machine.jobs, job)) if job else (0, True)
 
     def _is_to_come(self, call: ReadSeals) -> bool:
         job = self._shard.machine.jobs.get(call.job)
         if job is None or job.state == "deleted":
             return False
-        return not ready_rounds(job, call, 1) and not _is_over(job, call)
+        return not ready_rounds(job, call, 1) and not self._is_over(job, call)
+
+    def _is_over(self, job: Job, call: ReadSeals) -> bool:
+        """Whether no round after the call's is still to come."""
+        return max(call.after, job.sealed) >= job.opened and has_run_dry(self._shard.machine.jobs, job)
 
     def _follow_shorts(self, seals: list[SealRecord]) -> None:
         """Rounds settle in any order, so one is the latest only by comparison with all the others."""
@@ -251,23 +268,28 @@ class Reads:
 
     async def _stored(self, job: Job, numbers: list[int]) -> list[bytes]:
         """The seals of the first of these rounds, and at least one."""
-        if bodies := self._recent.read(job.id, numbers, PAGE_BYTES, self._archive.clock()):
+        if bodies := self._recent_seals(job, numbers):
             return bodies
-        first, keys = numbers[0], [records.seal_key(job.id, number) for number in numbers[:PAGE_ROWS]]
+        first, keys = numbers[0], records.seal_keys(job.id, numbers[:LOOKUP_KEYS])
         found = await self._archive.get_first(keys, PAGE_BYTES, must_exist=False) if len(keys) > 1 else []
         if bodies := list(filter(None, itertools.takewhile(bool, found))):
             return bodies
         if (body := await self._get(keys[0])) is not None:
             return [body]
-        kept = await self._archive.scan(keys[0], records.seal_key(job.id, job.sealed + 1), 1, PAGE_BYTES)
+        start, end = (records.seal_key(job.id, n + 1) for n in (max(first, job.trimmed), job.sealed))
+        kept = await self._archive.scan(start, end, 1, PAGE_BYTES)
         oldest = records.seal_decoder.decode(kept[0][1]).round if kept else max(first, job.sealed) + 1
         raise Expired(f"round {first} of job {job.name!r} has expired; the oldest round kept is {oldest}")
+
+    def _recent_seals(self, job: Job, numbers: list[int]) -> list[bytes]:
+        untrimmed = itertools.takewhile(job.trimmed.__lt__, numbers)
+        return self._recent.read(job.id, untrimmed, PAGE_BYTES, self._archive.clock())
 
     async def _get(self, key: bytes) -> bytes | None:
         [body] = await self._archive.get([key], must_exist=True)
         return body
 
-    async def _names(self, workers: list[int]) -> dict[int, str]:
+    async def names(self, workers: list[int]) -> dict[int, str]:
         known = self._shard.machine.names
         names = {worker: known.get(worker) for worker in workers}
         old = [worker for worker, (_, until) in names.items() if not until]
@@ -276,9 +298,10 @@ class Reads:
         return {worker: name for worker, (name, _) in names.items()} | found
 
 
-def _check_settled(job: Job, number: int) -> None:
-    if number < 1 or not job.has_settled(number):
-        raise NotFound(f"job {job.name!r} has not sealed round {number}")
+def _check_settled(job: Job, *numbers: int) -> None:
+    for number in numbers:
+        if number < 1 or (number > job.sealed and not job.has_settled(number)):
+            raise NotFound(f"job {job.name!r} has not sealed round {number}")
 
 
 def ready_rounds(job: Job, call: ReadSeals, most: int) -> list[int]:
@@ -296,8 +319,3 @@ def ready_rounds(job: Job, call: ReadSeals, most: int) -> list[int]:
     is_ready[: len(skipped)] &= ~skipped[: len(is_ready)]
     numbers: list[int] = (np.flatnonzero(is_ready)[:most] + call.after + 1).tolist()
     return numbers
-
-
-def _is_over(job: Job, call: ReadSeals) -> bool:
-    """Whether no round after the call's is still to come."""
-    return job.ended and max(call.after, job.sealed) >= job.opened

@@ -69,7 +69,7 @@ class Reinstater:
 
     async def _offer_some(self) -> None:
         shard, archive = self._shard, self._archive
-        if shard.is_astray or not archive.whole:
+        if shard.is_corrupt or not archive.whole:
             raise Unavailable("this replica cannot yet tell which rows are strays")
         epoch = shard.machine.epoch
         rows = await archive.strays()

@@ -69,6 +69,16 @@ async def read(archive: Archive, job: Job, numbers: Iterable[int], whole: bool =
     return found
 
 
+async def sparing_others(archive: Archive, job: Job, call: ChangeJob) -> ChangeJob:
+    """Memory has only a short hash of a spooled key, so a cancel by key is checked against the disk."""
+    if isinstance(call.cancel, bool) or not job.spool:
+        return call
+    places, keys = job.spool.places_of(key_labels(call.cancel)).tolist(), set(call.cancel)
+    found = await read(archive, job, [job.spool.first + place for place in places])
+    alike = [number for number, queued in found.items() if queued.key not in keys]
+    return replace(call, spares=[*call.spares, *alike])
+
+
 class Unspooler:
     def __init__(
         self, shard: Shard, archive: Archive, commit: Callable[[list[Command | None]], Awaitable[object]]
@@ -95,14 +105,6 @@ class Unspooler:
         found = await read(self._archive, job, [progress.round])
         return replace(progress, key=found[progress.round].key) if found else progress
 
-    async def sparing_others(self, job: Job, call: ChangeJob) -> ChangeJob:
-        """Memory has only a short hash of a spooled key, so a cancel by key is checked against the disk."""
-        if isinstance(call.cancel, bool) or not job.spool:
-            return call
-        places, keys = job.spool.places_of(key_labels(call.cancel)).tolist(), set(call.cancel)
-        found = await read(self._archive, job, [job.spool.first + place for place in places])
-        return replace(call, spares=[number for number, queued in found.items() if queued.key not in keys])
-
     async def _next_commands(self) -> list[Unspool]:
         """Jobs take turns. One whose inputs cannot be read just now holds up no other."""
         jobs, commands = self._shard.machine.jobs, list[Unspool]()
@@ -123,14 +125,14 @@ class Unspooler:
             return None
         numbers = range(first, first + min(count, len(spool), limits.QUEUED_INPUTS - len(job.queue)))
         least_costs = (spool.bytes_of(number) + jobs.held.record_bytes for number in numbers)
-        numbers = numbers[: _count_fitting(jobs, job, least_costs, size)]
+        numbers = numbers[: count_fitting(jobs, job, least_costs, size)]
         found = await read(self._archive, job, numbers, whole=True)
         if not numbers or job.spool is not spool or spool.first != first:
             return None
         inputs = [found.get(number, LOST) for number in numbers]
         for number, queued in found.items():
             queued.input = queued.input if spool.bytes_of(number) else b""
-        del inputs[_count_fitting(jobs, job, map(jobs.held.cost_of_asked, inputs), size) or 1 :]
+        del inputs[count_fitting(jobs, job, map(jobs.held.cost_of_asked, inputs), size) or 1 :]
         if lost := [number for number in numbers[: len(inputs)] if number not in found]:
             log.error(
                 "job %r: history has lost %d queued inputs from round %d, which will seal as cancelled",
@@ -139,7 +141,7 @@ class Unspooler:
         return Unspool(job.id, first, inputs)
 
 
-def _count_fitting(jobs: Jobs, job: Job, costs: Iterable[int], step_bytes: int) -> int:
+def count_fitting(jobs: Jobs, job: Job, costs: Iterable[int], step_bytes: int) -> int:
     """How many of its next inputs to move, given the cost of each."""
     count = total = 0
     for cost in costs:

@@ -9,5 +9,7 @@ Start at `Leader.propose`, which makes one log entry in these steps:
                                (closing/) or deals its seats to gateways (seating/offers.py)
     5. starting/               starts periodic rounds, and those of submitted inputs
 
-`Leader.applied` tells gateways and clients once that entry has committed. docs/glossary.md defines the terms.
+`Leader.applied` tells gateways and clients once that entry has committed.
+
+docs/contributing/glossary.md defines the terms.
 """

@@ -2,6 +2,10 @@
 
 A fleet that returns, or a new leader, can make thousands of rounds due a look at once. Jobs take turns, so
 that a job with one such round does not wait for all of them. Rounds that may close can go out of turn.
+
+Looks that wait are a sign of overload. But a fault calls for one at every open round, and would even if none
+started. So a wait counts only from the last look that a fault called for. That excuses at most a quarter of
+the shard's shortest deadline, and none of an overdue round's wait.
 """
 
 import heapq
@@ -13,18 +17,23 @@ from itertools import islice
 from tallyhouse.wire.mesh import job_of
 
 LONGEST_STEP_S = 0.3  # that one entry adds to any wait, so that a single stall proves little
+EXCUSED_SHARE = 0.25
 STALE_DEADLINES = 4096
 
 
 class Looks:
     def __init__(self) -> None:
         self.now = 0.0  # the clock by which waits are timed
+        self.is_after_fault = False  # the leader keeps it current,
+        self.deadline_s = math.inf  # and the shortest of these
         self._followed = -math.inf
+        self._fault_at = -math.inf  # looks that came by then are a fault's,
+        self._counted_from = -math.inf  # and this is when one of them was last made
         self._idle_at = 0.0  # when an entry last found none left over
         # By job, each with when it came. Jobs and their rounds are in order of turn.
         self._keys: OrderedDict[int, OrderedDict[int, float]] = OrderedDict()
         self._turn_at: dict[int, float] = {}  # by job: when it last had one
-        self._urgent: dict[int, OrderedDict[int, None]] = {}  # by job: those of its keys that go first
+        self._urgent: dict[int, OrderedDict[int, float]] = {}  # by job: keys that go first, and since when
         self._owed: dict[int, int] = {}  # by job: see `owe`
         self._deadlines: list[tuple[float, int]] = []  # a heap, of rounds that came here before theirs
 
@@ -43,7 +52,7 @@ class Looks:
     @property
     def next_wait_s(self) -> float:
         """The longest that any round of the next job has waited."""
-        return self.wait_s(next(iter(self._keys), 0))
+        return self.now - next(iter(next(iter(self._keys.values())).values())) if self._keys else 0.0
 
     @property
     def behind_s(self) -> float:
@@ -60,11 +69,18 @@ class Looks:
             self._keys.move_to_end(job_of(key), last=False)
 
     def wait_s(self, job: int) -> float:
-        """The longest that any of the job's rounds has waited."""
-        return self.now - next(iter(self._keys[job].values())) if job in self._keys else 0.0
+        """The longest wait that counts, of any of the job's rounds."""
+        if job not in self._keys:
+            return 0.0
+        came = next(iter(self._keys[job].values()))
+        urgent_from = next(iter(self._urgent.get(job, {}).values()), math.inf)
+        counted_from = min(max(came, self._counted_from), came + EXCUSED_SHARE * self.deadline_s)
+        return self.now - min(counted_from, urgent_from)
 
     def follow(self, clock: float) -> None:
         self.now, self._followed = self.now + min(clock - self._followed, LONGEST_STEP_S), clock
+        if self.is_after_fault:
+            self._fault_at = self._counted_from = self.now
         if not self._keys:
             self._idle_at, self._deadlines = self.now, []
         owed, self._owed = list(self._owed.values()), {}
@@ -96,13 +112,15 @@ class Looks:
     def hasten(self, key: int) -> None:
         """It goes ahead of its job's other rounds, since it is overdue or later ones wait for it."""
         self.add([key])
-        self._urgent.setdefault(job_of(key), OrderedDict())[key] = None
+        self._urgent.setdefault(job_of(key), OrderedDict()).setdefault(key, self.now)
 
     def discard(self, key: int) -> None:
         job = job_of(key)
         if self._owed.get(job) == key:
             del self._owed[job]
-        if (keys := self._keys.get(job)) and keys.pop(key, None) is not None:
+        if (keys := self._keys.get(job)) and (came := keys.pop(key, None)) is not None:
+            if came <= self._fault_at:
+                self._counted_from = self.now
             if job in self._urgent:
                 self._urgent[job].pop(key, None)
             if not keys:

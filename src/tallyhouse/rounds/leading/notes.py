@@ -11,6 +11,7 @@ from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Sessi
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.notes import is_outdated, saved_by, states_of, supersedes
+from tallyhouse.rounds.replicated.objects import pins
 from tallyhouse.rounds.replicated.state import Round, Saved
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
@@ -18,16 +19,18 @@ from tallyhouse.wire.mesh import FillSeats, RoundSeats, SeatNote, job_of
 
 ENTRY_BYTES = 512 << 10
 NOTE_BYTES = 256  # that each counts as, besides its state
+CHARGE_BYTES = 128  # of states, that take as long to apply as one charge
 RECOUNT_S = 0.5
 DEALT_BYTES = 4 * limits.MIB  # of saved states, with one entry
+PASSED_ON = "its seat has passed to another worker, which may have begun from an earlier state"
 
-Answers = list[tuple[Session, str]]  # for each note in order: why it was refused, or ""
+Answers = list[tuple[Session, SeatNote, str]]  # in order, each with why it was refused, or ""
 
 
 class Notes:
-    def __init__(self, machine: Machine) -> None:
+    def __init__(self, machine: Machine, rounds: OpenRounds) -> None:
         self.waiting: deque[tuple[Session, SeatNote]] = deque()  # each gateway's window bounds it
-        self._machine = machine
+        self._machine, self._rounds = machine, rounds
         self._held: Counter[int] = Counter()  # by job: bytes of states, and of some that have gone since
         self._of_teams: Counter[str] = Counter()  # likewise
         self._total, self._counted_at = 0, -math.inf
@@ -39,15 +42,23 @@ class Notes:
         while self.waiting and size < ENTRY_BYTES:
             session, each = self.waiting.popleft()
             if not session.lost:
-                answers.append((session, self._take(each, entry)))
+                answers.append((session, each, self._take(each, entry)))
                 size += len(each.note.save or b"") + NOTE_BYTES
+                size += CHARGE_BYTES * sum(map(len, each.note.charges.values()))
         self._taken = {}
         return answers, size
+
+    def answer(self, answers: Answers) -> None:
+        """Once their entry is applied."""
+        for session, each, refusal in answers:
+            job = self._machine.jobs.get(job_of(each.key)) if each.note.save is None else None
+            session.next_update.noted.append((refusal, not (job and job.over_budget)))
 
     def _take(self, each: SeatNote, entry: Entry) -> str:
         job, round_ = self._machine.jobs.get(job_of(each.key)), self._machine.open.get(each.key)
         if each.note.save is None and job:
-            entry.notes.append(each)
+            if each.note.spent:
+                entry.notes.append(each)
             if len(job.spent.keys() | each.note.spent.keys()) > max(limits.NOTE_NAMES, len(job.spent)):
                 return f"job {job.name!r} counts {limits.NOTE_NAMES} names already, and no others"
         elif each.note.save is not None and job and round_:
@@ -57,6 +68,8 @@ class Notes:
                 return ""
             if not supersedes(each, old):
                 return SUPERSEDED
+            if lacking := pins.unusable(job, each.note.save):
+                return str(pins.refusal(self._machine.jobs, job, lacking))
             more = len(each.note.save) - (len(old.state) if old else -NOTE_BYTES)
             if more > 0 and not self._has_room(job.id, more, entry.clock):
                 return (
@@ -66,7 +79,16 @@ class Notes:
                 )
             entry.notes.append(each)
             self._taken[each.key, each.seat] = saved_by(each, old)
+            if self._has_passed_on(each):
+                return PASSED_ON
         return ""
+
+    def _has_passed_on(self, each: SeatNote) -> bool:
+        """Such a save is kept, in case it is in time. But it is not confirmed, since it may not be."""
+        open_round = self._rounds.awake.get(each.key)
+        return bool(
+            open_round and not each.is_held and open_round.seats.attempts.past(each.attempt, 1 << each.seat)
+        )
 
     def _has_room(self, job: int, more: int, clock: float) -> bool:
         """If so, it is taken."""

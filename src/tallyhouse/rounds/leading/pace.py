@@ -26,7 +26,8 @@ from tallyhouse.wire.mesh import LEAD_BEAT_S, TICK_S, TICK_SLACK_S, job_of
 PACE_S = 0.024  # the longest between entries without ticks; a quiet shard logs sooner
 STRAGGLER_S = 0.016  # past a tick, for the last gateway's report
 MISSES = 3  # ticks in a row. Gateways that far away, or that slow, would only wait longer for having ticks,
-RESPITE_S = 1.0  # so there are none for this long
+FIRST_RESPITE_S = 0.06  # so there are none for this long, as a fault's burst of work soon passes,
+RESPITE_S = 1.0  # and for twice as long each time that they miss again within this, up to this
 BULK_BYTES = 512 << 10  # of values or inputs. They cost more than their entry, so gathering saves little,
 BULK_S = 0.1  # and for this long
 BULK_PACE_S = 0.004  # entries are this close
@@ -49,7 +50,7 @@ class Pacer:
         self._machine, self._surroundings = machine, surroundings
         self._slowest = math.inf
         self._awaited: set[int] = set()
-        self._misses, self._respite_ends = 0, -math.inf
+        self._misses, self._respite_s, self._respite_ends = 0, 0.0, -math.inf
         self._led_at = self._hasty_at = clock
         self._slow_seal_at, self._tick_s = -math.inf, TICK_S
         self._quick_until = self._bulk_until = self._stream_until = -math.inf
@@ -112,7 +113,9 @@ class Pacer:
         pace, self._awaited = self.pace(clock), set(reporters)
         self._misses = self._misses + 1 if self.tick is not None and clock >= self.tick + STRAGGLER_S else 0
         if self._misses >= MISSES:
-            self._respite_ends = clock + RESPITE_S
+            is_again = clock < self._respite_ends + RESPITE_S
+            self._respite_s = min(2 * self._respite_s, RESPITE_S) if is_again else FIRST_RESPITE_S
+            self._respite_ends = clock + self._respite_s
         if self._awaited and pace == PACE_S and self._slowest >= TICK_S and clock >= self._respite_ends:
             is_leisurely = self._hasty_at < clock - LEISURELY_S < self._slow_seal_at
             soonest, self._tick_s = clock + TICK_S / 4, 2 * TICK_S if is_leisurely else TICK_S

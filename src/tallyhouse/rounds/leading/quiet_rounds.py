@@ -17,13 +17,13 @@ from tallyhouse.model.job import Need
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.rounds.leading.quiet import Bundle, QuietRound, Story, Word
 from tallyhouse.rounds.replicated.state import Round
-from tallyhouse.timers import grace_s
+from tallyhouse.timers import affordable_s, grace_s
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of
 
 BLOCKED_ROUND_S = 0.0001  # for which waiting seats go without a look, for each quiet round,
 MOST_BLOCKED_S = 0.5  # and at most
-ENTRY_CHECKS = 4000  # rounds
+ENTRY_CHECKS = 2000  # rounds
 ENTRY_HURRIES = 1000
 STALE_TIMERS = 1000
 
@@ -245,6 +245,7 @@ class QuietRounds(dict[int, QuietRound]):
 
     def _check(self, bundle: Bundle, lost_at: float) -> None:
         """No seat that a worker was sent can be dealt again sooner, or leave the base."""
-        if (at := lost_at + grace_s(bundle.spec.patience_s)) < bundle.check_at:
+        spec = bundle.spec
+        if (at := lost_at + grace_s(affordable_s(spec.patience_s, spec.deadline))) < bundle.check_at:
             bundle.check_at = at
             heapq.heappush(self._checks, (at, next(self._serials), bundle))

@@ -3,7 +3,7 @@
 import math
 
 from tallyhouse.rounds.leading.closing import sealing
-from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
+from tallyhouse.rounds.leading.open_rounds import NEAR_SEATS, OpenRound, OpenRounds
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.leading.seating.labels import Labels
@@ -17,7 +17,6 @@ from tallyhouse.wire.mesh import job_of
 RELOOK_S = 0.02  # at a round whose labels may change with no news of its own,
 RELOOK_ROUNDS = 200  # and as long again for each so many open rounds, which bounds the work
 CALM_TIMES = 10  # as long, while it only awaits workers, whose patience may last a minute
-NEAR_SEATS = 32  # short of its quorum, within which each result has a round looked at
 FEW_TAGS = 4  # in a panel. Each further one
 RELOOK_TAG_ROUNDS = 32  # counts as so many rounds, for a job's earliest; for the rest, times its open rounds
 RELOOK_SHARE = 0.2  # of a round's deadline, that its tags may add at most

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from tallyhouse.rounds.leading.closing.allowance import Stopwatch
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.presence.gateways import Name
+from tallyhouse.rounds.replicated.state import Job
 
 
 def _fail(key: int, error: Exception) -> None:
@@ -21,7 +22,10 @@ class Surroundings:
     silent_s: Callable[[str], float] = lambda node: 0.0  # how long nothing has come from a node
     is_starved: Callable[[], bool] = lambda: False  # this process: see stalls.py
     blocked: str = ""  # why no round may open
+    disk_refusal: Callable[[Job], str] = lambda job: ""  # why none of one job's may
+    store_alarm: str = ""  # why this node cannot reach the store
     network_lag_s: float = 0.0  # see replica/crowding.py
+    hardware_s: Callable[[], float] = lambda: 0.0  # of the last commit's time, that no shedding would save
     stretch: float = 1.0  # of the time between entries
     phase: float = 0.0  # the time of one tick on the shard's clock
     nodes: int = 1  # in the cluster, not counting those that are leaving it

@@ -37,13 +37,15 @@ static int accept_run(RoundResults *sheet, const Run *run) {
 }
 
 static PyObject *sheet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    RoundResults given = {0};
+    RoundResults given = {.rounded = {NAN, NAN, NAN, NAN}};
+    PyObject *rounded;
     BORROWED(accepted_runs);
     int sealed;
-    if (!PyArg_ParseTuple(args, "(SO!y*)p(ddd)(ddnnnnO!)", &given.cells, &PyDict_Type, &given.others, &accepted_runs,
+    if (!PyArg_ParseTuple(args, "(SO!y*)p(ddd)(ddO!nnnnO!n)", &given.cells, &PyDict_Type, &given.others, &accepted_runs,
                           &sealed, &given.started, &given.deadline, &given.expires, &given.low,
-                          &given.high, &given.late_room, &given.blob_room, &given.result_room, &given.growth,
-                          &PySet_Type, &given.passed))
+                          &given.high, &PyTuple_Type, &rounded, &given.late_room, &given.blob_room,
+                          &given.result_room, &given.growth, &PySet_Type, &given.passed, &given.seats_each) ||
+        !PyArg_ParseTuple(rounded, "|dddd", given.rounded, given.rounded + 1, given.rounded + 2, given.rounded + 3))
         return NULL;
     given.sealed = sealed;
     given.fanout = PyBytes_GET_SIZE(given.cells) / sizeof(SeatOutcome);

@@ -8,8 +8,8 @@ Contents = tuple[bytes, dict[tuple[int, int], int], memoryview]  # cells, others
 Times = tuple[float, float, float]  # its start, its deadline from then, and the end of its late window
 
 # The lowest and highest number; room for late results, for blobs and in the result; what each value adds to
-# the result; and blobs known to be good.
-Rules = tuple[float, float, int, int, int, int, set[bytes]]
+# the result; blobs known to be good; and how many seats a worker may count for.
+Rules = tuple[float, float, tuple[float, ...], int, int, int, int, set[bytes], int]
 
 class RoundResults:
     """What a round holds of results. `record` copies the cells before it writes, if anyone else has them."""

@@ -6,18 +6,17 @@ the next entries, and its caller is answered once it has finished.
 
 import math
 from itertools import islice
-from typing import TYPE_CHECKING
 
-from msgspec import Struct
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.model._packing import pack
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.seal import Detail, KeptValues, Trail
+from tallyhouse.model.seal import Detail, KeptValues, Trail, encoded
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import SealWithdrawn
+from tallyhouse.rounds.replicated.job_table import JobTable, Stop
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire import bitmaps
@@ -25,23 +24,9 @@ from tallyhouse.wire.calls import ChangeJob, Submit
 from tallyhouse.wire.history import DROP
 from tallyhouse.wire.mesh import round_key
 
-if TYPE_CHECKING:
-    from tallyhouse.rounds.replicated.jobs import Jobs
-
 ENTRY_STOPS = 4096  # open rounds that one cancel goes through in an entry
 MOST_OWNERS = 8  # of one input. With more, no run withdraws it.
 MOST_TIMEOUTS = 1024  # of one job. Those of the earliest runs give way, as they are the likeliest to be done.
-
-
-class Stop(Struct, array_like=True):
-    """What is left of a cancel or a delete."""
-
-    job: int
-    until: int
-    refusal: int  # for the further results of the rounds that it stops
-    keys: list[str] | None = None
-    owner: bytes = b""
-    after: int = 0  # the last round that it has been through
 
 
 def owners_with(asked: Queued, call: Submit) -> tuple[bytes, ...]:
@@ -56,7 +41,13 @@ def shared_with(job: Job, queued: Queued, call: Submit) -> Queued:
     """A queued input, likewise."""
     owners = owners_with(queued, call)
     binds = job.spec.version is None and queued.bound_version == UNDECIDED and call.version != UNDECIDED
-    return replace(queued, owners=owners, version=call.version if binds else queued.version)
+    is_named = call.version != UNDECIDED and not call.is_chosen
+    is_single = queued.is_single and not call.is_backlog
+    is_chosen = queued.is_chosen or (queued.is_single and not is_single and queued.version == UNDECIDED)
+    version = call.version if binds else queued.version
+    return replace(
+        queued, owners=owners, version=version, is_single=is_single, is_chosen=is_chosen and not is_named
+    )
 
 
 def disowned(asked: Queued, owner: bytes) -> Queued:
@@ -65,7 +56,7 @@ def disowned(asked: Queued, owner: bytes) -> Queued:
     return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
-def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob, clock: float) -> None:
+def stop_chosen(jobs: JobTable, job: Job, call: ChangeJob, clock: float) -> None:
     """Now, or else at the run's timeout, when the leader calls again: see replica/withdrawn.py."""
     if call.stop_in is not None and call.owner and all(call.owner != owner for _, owner in job.timeouts):
         job.timeouts = tuple(sorted([*job.timeouts[1 - MOST_TIMEOUTS :], (clock + call.stop_in, call.owner)]))
@@ -82,11 +73,11 @@ def stop_chosen(jobs: "Jobs", job: Job, call: ChangeJob, clock: float) -> None:
         go_on(jobs, stop)
 
 
-def stop_all(jobs: "Jobs", job: Job) -> None:
+def stop_all(jobs: JobTable, job: Job) -> None:
     go_on(jobs, Stop(job.id, job.opened, Code.JOB_CLOSED.value))
 
 
-def go_on(jobs: "Jobs", stop: Stop) -> None:
+def go_on(jobs: JobTable, stop: Stop) -> None:
     """With its next rounds. If there may be more, it waits for its turn in `jobs.stops`."""
     job, most = jobs.get(stop.job), ENTRY_STOPS if jobs.format > 5 else None
     rounds = list(islice(jobs.open_rounds(job, stop.until, stop.after), most)) if job else []
@@ -96,7 +87,7 @@ def go_on(jobs: "Jobs", stop: Stop) -> None:
     _stop(jobs, stop, [each for each in rounds if keys is None or each.asked.key in keys])
 
 
-def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn, clock: float) -> int:
+def seal_withdrawn(jobs: JobTable, command: SealWithdrawn, clock: float) -> int:
     """Nobody knows when a reader in order will come to these, so their time counts from `pass_settled`."""
     job = jobs.find(command.job)
     expires = clock + job.spec.keep if job.spec.keep and jobs.format > 6 else math.inf
@@ -106,7 +97,7 @@ def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn, clock: float) -> int:
         if seal.values_hash:
             unoffered = bitmaps.pack(bitmaps.every(seal.fanout))
             detail.values, detail.trail = KeptValues(b"", b"", []), Trail(labels={"unoffered": unoffered})
-        jobs.store(records.seal_key(job.id, seal.round), encode(seal), expires)
+        jobs.store(records.seal_key(job.id, seal.round), encoded(seal), expires)
         jobs.store(records.detail_key(job.id, seal.round), encode(detail), expires)
         if jobs.format > 6:
             job.last_settled_unopened = max(job.last_settled_unopened, seal.round)
@@ -115,7 +106,7 @@ def seal_withdrawn(jobs: "Jobs", command: SealWithdrawn, clock: float) -> int:
     return len(seals)
 
 
-def pass_settled(jobs: "Jobs", job: Job, asked: Queued, clock: float) -> None:
+def pass_settled(jobs: JobTable, job: Job, asked: Queued, clock: float) -> None:
     """The job's last opening has come to one of those, or to a round that had settled before a backup."""
     job.withdrawn += asked.key is not None
     if asked.key is not None and job.spec.keep and job.opened > job.last_settled_unopened:
@@ -128,7 +119,7 @@ def pass_settled(jobs: "Jobs", job: Job, asked: Queued, clock: float) -> None:
     job.settle(job.opened)
 
 
-def _only_rounds(jobs: "Jobs", job: Job, keys: list[str]) -> list[Round] | None:
+def _only_rounds(jobs: JobTable, job: Job, keys: list[str]) -> list[Round] | None:
     """The open rounds of these keys, or None if one of them may have another than its latest."""
     labels = records.key_labels(keys)
     numbers = sorted({job.labels[label][0] for label in labels if label in job.labels})
@@ -138,7 +129,7 @@ def _only_rounds(jobs: "Jobs", job: Job, keys: list[str]) -> list[Round] | None:
     return None if may_have_more or jobs.format < 6 else rounds
 
 
-def _stop(jobs: "Jobs", stop: Stop, rounds: list[Round]) -> None:
+def _stop(jobs: JobTable, stop: Stop, rounds: list[Round]) -> None:
     """The leader then seals each with what it holds."""
     jobs.originals.keep([round_.key for round_ in rounds])
     for round_ in rounds:

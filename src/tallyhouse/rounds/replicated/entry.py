@@ -2,20 +2,25 @@
 
 import sys
 
-from msgspec import Struct
-from msgspec.msgpack import Decoder
+from msgspec import Struct, ValidationError
+from msgspec.msgpack import decode
 
+from tallyhouse.errors import Invalid
+from tallyhouse.formats.numbers import SHARD_FORMAT, check_format
+from tallyhouse.formats.strict import decode_stored
+from tallyhouse.model.explaining.timeline import Stall
 from tallyhouse.model.job import ANY_VERSION
 from tallyhouse.model.seal import SealRecord, Trail
 from tallyhouse.model.slowdown import Slowdown
+from tallyhouse.rounds.replicated.parts.held import ObjectCommand
 from tallyhouse.rounds.replicated.records import seal_decoder
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Queued, SeatLog
-from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit
+from tallyhouse.wire.calls import ChangeJob, ConfirmUnlisted, CreateJob, Submit, TrimJob
 from tallyhouse.wire.cuts import Origin
 from tallyhouse.wire.history import Record
 from tallyhouse.wire.mesh import SeatNote, round_key
 
-FORMAT = 9  # of entries and snapshots. Earlier formats lack last fields, which have defaults.
+FORMAT = SHARD_FORMAT  # the newest. Earlier formats lack last fields, which have defaults.
 
 
 class Open(Struct, array_like=True):
@@ -86,11 +91,29 @@ class Unspool(Struct, tag=True):
     inputs: list[Queued]
 
 
+class Feed(Struct, tag=True):
+    """Queues a follower's inputs for its source's next rounds: see following/."""
+
+    job: int
+    first: int  # of those rounds. A job that has had none passes over any that have expired.
+    after: int  # the job's own last round, when its keys were looked up
+    inputs: list[Queued]
+    opening: Open | None = None  # as in CheckedSubmit, for a lone input
+
+
 class SealWithdrawn(Struct, tag=True):
     """Settles withdrawn inputs that are still queued: see replica/withdrawn.py."""
 
     job: int
     seals: list[SealRecord]
+
+
+class Rebind(Struct, tag=True):
+    """Gives another version to the queued inputs that have one of these, and did not name it."""
+
+    job: int
+    version: str | None
+    instead_of: list[str | None]
 
 
 Command = (
@@ -103,6 +126,10 @@ Command = (
     | Unspool
     | NewKeys
     | SealWithdrawn
+    | Rebind
+    | TrimJob
+    | ObjectCommand
+    | Feed
 )
 
 
@@ -145,9 +172,11 @@ class Entry(Struct, array_like=True):
     derived: dict[int, int] = {}  # by place in `seals`: the checksum of a result that abridging.py left out
     alike_seats: list[tuple[SeatLog | bytes, list[int]]] = []  # more of `seats`, each with its rounds
     alike: dict[int, Alike] = {}  # by place in `seals`
-    digest: int | None = None  # of the leader's state before this entry: see rounds/agreement.py
+    digest: int | None = None  # of the leader's state before this entry: see agreement.py
     reinstated: list[Record] = []  # stored before all others: see replica/history/reinstating.py
     slowdowns: dict[int, Slowdown | None] = {}  # that have changed, by job
+    past_budget: dict[int, int] = {}  # likewise, since format 10: see leading/starting/budgets.py
+    stalls: list[Stall] = []  # see rounds/stall_log.py
 
     def all_seals(self) -> list[SealRecord]:
         return [*self.seals, *(seal for alike in self.alike.values() for seal in alike.records())]
@@ -159,7 +188,12 @@ class Entry(Struct, array_like=True):
         return keys
 
 
-_decoder = Decoder(Entry)
+class _Head(Struct, array_like=True):
+    format: int
+
+
+def check_shard_format(version: int) -> None:
+    check_format("the shard's", version, FORMAT)
 
 
 def decode_entry(data: bytes) -> Entry:
@@ -167,9 +201,13 @@ def decode_entry(data: bytes) -> Entry:
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(2 * limit)
     try:
-        entry = _decoder.decode(data)
+        entry: Entry = decode_stored(data, Entry)
+    except (Invalid, ValidationError):
+        check_shard_format(decode(data, type=_Head).format)  # which is the better reason, if it applies
+        raise
     finally:
         sys.setrecursionlimit(limit)
+    check_shard_format(entry.format)
     while entry.alike_seats:
         seats, keys = entry.alike_seats.pop()
         entry.seats |= dict.fromkeys(keys, seats)

@@ -4,8 +4,7 @@ An older format's entry is applied under the limits of its time, so that its rep
 """
 
 import math
-from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from itertools import chain
 
 from msgspec.msgpack import encode
@@ -13,28 +12,30 @@ from msgspec.structs import replace
 
 from tallyhouse import limits
 from tallyhouse.consensus.service import AstrayError
-from tallyhouse.errors import Conflict, JobClosed, NotFound, Overloaded, Unavailable
-from tallyhouse.model.audit import AuditLog
+from tallyhouse.errors import Conflict, Invalid, JobClosed, Overloaded, Stale, Unavailable
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.notes import checked_meta
 from tallyhouse.model.question import hash_of_input, short_hash
+from tallyhouse.model.source import own_input
 from tallyhouse.model.teams import listed_name
-from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.cancels import Stop, disowned, owners_with, stop_all, stop_chosen
-from tallyhouse.rounds.replicated.entry import FORMAT, Answered, CheckedSubmit, Reuse
+from tallyhouse.rounds.replicated import feeds, records
+from tallyhouse.rounds.replicated.cancels import disowned, owners_with, stop_all, stop_chosen
+from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Rebind, Reuse
+from tallyhouse.rounds.replicated.following import links
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
+from tallyhouse.rounds.replicated.job_table import JobTable
 from tallyhouse.rounds.replicated.keeping import stretches
-from tallyhouse.rounds.replicated.originals import Originals
+from tallyhouse.rounds.replicated.objects import pins
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of, job_fits
 from tallyhouse.rounds.replicated.spooling import spools
-from tallyhouse.rounds.replicated.stamps import EVERY_INPUT, labels_of
+from tallyhouse.rounds.replicated.stamps import ANY_SETTING, EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
-from tallyhouse.rounds.replicated.versions import unchosen
+from tallyhouse.rounds.replicated.versions import binding, unchosen
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
+from tallyhouse.wire.objects import named_by
 
-NO_SUCH_JOB = "the job does not exist; it may have been deleted"
 CLIENTS_REMEMBERED, FORMAT_3_CLIENTS = 1024, 32
 STAMPED_KEYS = 256  # a cancel of more stamps every input
 OPENS_EARLY_S = 0.5  # more than a periodic round ever opens before its start
@@ -42,34 +43,10 @@ FORMAT_1_UNOPENED_BYTES = 64 * limits.MIB
 FORMAT_4_SEALED_ROUNDS, FORMAT_4_QUEUED_INPUTS = 50_000, 10_000
 
 
-class Jobs(dict[int, Job]):
+class Jobs(JobTable):
     def __init__(self, store: Callable[[bytes, bytes, float], None]) -> None:
-        """`store` takes a record for history: its key, its body and its expiry."""
-        self.store = store
-        self.format = FORMAT  # of the entry that is being applied
-        self.open: OrderedDict[int, Round] = OrderedDict()  # their rounds, in the order of opening
-        self.originals = Originals()
-        self.held, self.spools = HeldInputs(), spools.Spools()
-        self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
-        self.team_seats: Counter[str] = Counter()  # of the rounds in memory
-        self.seats: Counter[int] = Counter()  # the same, by job
-        self.unretired: Counter[int] = Counter()  # sealed rounds in memory, by job
-        self.still_listed: dict[int, str] = {}  # names of deleted jobs that the catalog might make again
-        self.stopped: list[int] = []  # the open rounds that the last entry's cancels and deletes stopped
-        self.stops: list[Stop] = []  # those of them that have rounds left to go through
-        self.audit = AuditLog([])
-
-    def find(self, job_id: int) -> Job:
-        job = self.get(job_id)
-        if job is None or job.state == "deleted":
-            raise NotFound(NO_SUCH_JOB)
-        return job
-
-    def open_rounds(self, job: Job, until: int | None = None, after: int = 0) -> Iterator[Round]:
-        """Those that settle before they are reached are left out."""
-        number, last = after, job.opened if until is None else min(until, job.opened)
-        while (number := job.next_unsettled(max(number, job.sealed))) <= last:
-            yield self.open[round_key(job.id, number)]
+        super().__init__(store)
+        self.spools = spools.Spools()
 
     def create(self, call: CreateJob, clock: float) -> Job:
         if call.job in self or call.job in self.still_listed:
@@ -82,6 +59,9 @@ class Jobs(dict[int, Job]):
         if len(self) >= limits.JOBS and not job_fits(self.values(), call.spec.team, self.format):
             raise Overloaded(f"the shard holds {limits.JOBS:,} jobs; delete some, or add nodes")
         check_spec(call.spec, call.input)
+        if self.format > 9 and named_by(call.input or b""):
+            raise Invalid("a new job has no stored objects; create it with no input, and then set that")
+        source = None if call.spec.source is None else links.find_source(self, call.spec)
         start = clock + delay_of(call.start_in)
         job = Job(call.job, call.name, call.spec, call.spec, "running", None, start)
         self.held.teams[job.id] = job.spec.team
@@ -90,7 +70,11 @@ class Jobs(dict[int, Job]):
         job.kept_until = 0.0 if self.format > 3 else math.inf
         job.has_chosen_start = self.format > 3 and start > clock
         job.has_old_default = self.format < 5
+        if self.format > 9:
+            job.graders = ()
         self[job.id] = job
+        if source:
+            feeds.begin(self, job, source, clock)
         self.audit.record(call.author, "created", job.name, job.spec.team, job.id)
         return job
 
@@ -120,6 +104,9 @@ class Jobs(dict[int, Job]):
         if job.spool.rows and job.spool.may_have_after(label, command.searched):
             raise _look_again()
         self._check_call(job, call)
+        self._check_objects(
+            job, own_input(job.spec, call.input) if call.source and call.input else call.input
+        )
         last = job.submitted
         if call.after not in (None, last) and not command.replaces:
             raise Conflict(f"job {job.name!r} is at round {last}, not {call.after}: another driver went on")
@@ -130,6 +117,10 @@ class Jobs(dict[int, Job]):
         version = unchosen.join(job, call, self.format)
         queued = Queued(call.input, call.key, label, call.request, input_hash, version, command.earlier)
         queued.owners, queued.meta = (call.owner,) if call.owner else (), call.meta or None
+        queued.is_single, queued.is_chosen = binding.kind_of(job, call, self.format)
+        if job.following:
+            queued.source = call.source
+            links.note_asked_again(job, last + 1)
         if is_spooled:
             self.spools.add(self, job, queued, call.withdraws)
         elif call.withdraws:
@@ -138,6 +129,7 @@ class Jobs(dict[int, Job]):
         else:
             job.queue.append(queued)
             job.labels[label] = last + 1, input_hash
+        pins.pin(job, call.input, last + 1)
         if self.format > 3 and command.replaces:
             job.stamps.stamp(label, call.request)
         if command.outdone:
@@ -175,6 +167,12 @@ class Jobs(dict[int, Job]):
             self.originals.keep([round_.key])
             round_.asked = replace(round_.asked, owners=owners_with(round_.asked, call))
 
+    def rebind(self, command: Rebind) -> int:
+        job = self.find(command.job)
+        if job.spec.version is None:
+            binding.bind(job, command.version, command.instead_of)
+        return job.submitted
+
     def answered(self, command: Answered) -> int:
         stamps = self.find(command.job).stamps
         for label, request, seen in command.calls:
@@ -193,6 +191,8 @@ class Jobs(dict[int, Job]):
 
         Any periodic job is also held back while it has too many sealed rounds in memory.
         """
+        if job.opened >= limits.ROUNDS:
+            return _used_up(job)
         if job.spec.every and (count := self.unretired[job.id]) >= limits.SEALED_ROUNDS:
             return f"job {job.name!r} has {count:,} sealed rounds open to late work; shorten late_window"
         if job.has_queued or job.input is None or job.open_count + rounds <= 1:
@@ -204,7 +204,7 @@ class Jobs(dict[int, Job]):
         taken = job.queue[:count]
         del job.queue[:count]
         self.unopened_bytes -= sum([len(with_hash(asked).input) for asked in taken])
-        if taken and job.closing and not job.has_queued:
+        if taken and job.closing and not (job.has_queued or job.is_owed_inputs):
             job.state = "closed"
         if len(taken) < count and job.input is None and self.format > 6:
             raise AstrayError(f"job {job.id} has no input for a round that its leader opened")
@@ -214,9 +214,6 @@ class Jobs(dict[int, Job]):
             self.held.add(job.id, self.held.cost_of(standing))
             taken.append(Queued(standing, None, b"", input_hash=job.input_hash))
         return taken
-
-    def release(self, job_id: int, asked: Queued) -> None:
-        self.held.add(job_id, -self.held.cost_of_asked(asked))
 
     def follow_format(self, version: int) -> None:
         self.format, self.held.spares_teams, self.audit.keeps_totals = version, version > 6, version > 7
@@ -228,6 +225,8 @@ class Jobs(dict[int, Job]):
         held = self.held = HeldInputs(self._record_bytes)
         held.spares_teams, held.teams = self.format > 6, {job.id: job.spec.team for job in self.values()}
         self.unopened_bytes, self.spools.jobs = 0, {job.id for job in self.values() if job.spool}
+        self.storing = {job.id for job in self.values() if job.objects}
+        self.followers = {job.id for job in self.values() if job.following and job.state != "deleted"}
         for job in self.values():
             self.unopened_bytes += len(job.input or b"") + sum(len(queued.input) for queued in job.queue)
             held.add(job.id, held.cost_of(job.input) + sum(map(held.cost_of_asked, job.queue)))
@@ -241,20 +240,23 @@ class Jobs(dict[int, Job]):
     def change(self, call: ChangeJob, clock: float, rounds: Mapping[int, Round]) -> Job:
         """`rounds` are those in memory."""
         job = self.find(call.job)
-        if is_repeat(job, call) or (call.is_first_start and (job.opened or job.skipped)):
+        has_begun = job.opened or job.skipped if call.input is None else job.input is not None
+        if is_repeat(job, call) or (call.is_first_start and has_begun):
             return job
-        job.stamps.check(call.seen, labels_of(call))
+        check_change(job, call)
+        links.check_change(self, job, call)
         revives = call.input is not None or call.spec or call.state in ("running", "paused")
         only_releases = job.held and call.state == "running" and call.input is None and not call.spec
-        only_funds = (
-            not job.ended and call.spec.keys() == {"budget"} and call.input is None and not call.state
-        )
-        if revives and not job.takes_inputs and not (only_releases or only_funds):
+        may_unblock = {"budget", "version"} if self.format > 9 else {"budget"}  # the queue of a closed job
+        only_spec = bool(call.spec) and call.input is None and not call.state
+        only_unblocks = only_spec and not job.ended and call.spec.keys() <= may_unblock
+        if revives and not job.takes_inputs and not (only_releases or only_unblocks):
             raise JobClosed(f"job {job.name!r} is closed")
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
         check_spec(spec, standing)
+        self._check_objects(job, call.input)
         if self.format > 1 and spec.fanout > job.spec.fanout and job.has_queued:
             inputs = bytes(job.spool.largest_bytes), *(queued.input for queued in job.queue)
             check_input(spec, max(inputs, key=len), "a queued input")
@@ -273,9 +275,15 @@ class Jobs(dict[int, Job]):
             job.needs_in_format_2 = job.spec.need.tags
         if self.format > 3:
             _stamp_change(job, call, spec)
+        if self.format > 9 and call.settings:
+            job.stamps.stamp(ANY_SETTING)
         if self.format > 6:
             stretches.note_change(job, spec)
+        if spec.keep != job.spec.keep:
+            pins.note_keep(job)
         job.spec = spec
+        if job.following:
+            links.note_change(self, job, call)
         if call.cancel:
             self._withdraw(job, call, clock, rounds)
         stop_chosen(self, job, call, clock)
@@ -296,6 +304,11 @@ class Jobs(dict[int, Job]):
             del job.serials[next(iter(job.serials))]
         if job.ended:
             self._drop_inputs(job, clock, rounds)
+        if job.state == "deleted":
+            job.objects = {}
+            self.storing.discard(job.id)
+        if job.following and call.state in ("closed", "deleted"):
+            feeds.end(self, job, clock)
         if call.still_listed and job.state == "deleted":
             self.still_listed[job.id] = listed_name(spec.team, job.name)
         for action in call.actions:
@@ -308,8 +321,11 @@ class Jobs(dict[int, Job]):
         count = len(job.queue) if call.until is None else max(0, call.until - job.opened)
         job.was_cancelled |= self.format > 3 and job.awaits_workers and keys is None and not call.owner
         freed, spared = set[bytes](), 0 if call.running else job.to_reopen
+        spares = set(call.spares)
         for place, queued in enumerate(job.queue[:count]):
-            if place < spared or queued.is_withdrawn or (keys is not None and queued.key not in keys):
+            if place < spared or queued.is_withdrawn:
+                continue
+            if keys is not None and (queued.key not in keys or job.opened + 1 + place in spares):
                 continue
             if call.owner and queued.owners != (call.owner,):
                 job.queue[place] = disowned(queued, call.owner)
@@ -355,13 +371,6 @@ class Jobs(dict[int, Job]):
             job.labels.pop(label, None)
         job.labels |= job.labels_for(remaining)
 
-    def remember(self, job: Job, request: bytes, input_hash: bytes, number: int, clock: float) -> None:
-        """For a repeat of a submit that its key does not lead back to."""
-        if request:
-            label, until = records.request_label(request), clock + records.REQUEST_MEMORY_S
-            self.store(records.label_key(job.id, label), encode((number, input_hash)), until)
-            job.note_stored(label)
-
     def _awaits_chosen_start(self, job: Job, clock: float) -> bool:
         """Before format 4, such a start shows only by being further off than the period."""
         beyond_s = 0.0 if job.has_chosen_start else (job.spec.every or math.inf) + OPENS_EARLY_S
@@ -371,7 +380,7 @@ class Jobs(dict[int, Job]):
         """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""
         if self.format == 1 or (self.format == 2 and job.spec.every is not None):
             return False  # as it was when the entry was written
-        return job.has_queued and job.state == "running"
+        return (job.has_queued or job.is_owed_inputs) and job.state == "running"
 
     def _abandon_queue(self, job: Job, clock: float, rounds: Mapping[int, Round]) -> None:
         """Rounds that had opened or have settled must still seal, so the inputs before them are withdrawn."""
@@ -404,7 +413,13 @@ class Jobs(dict[int, Job]):
             self.held.cost_of(data) - self.held.cost_of(job.input),
         )
         if data != job.input:
+            if job.opened > job.trimmed:  # or no round could keep them, and their leases must
+                pins.pin(job, (job.input or b"") + (data or b""), job.opened)
             job.input, job.input_hash = data, b""
+
+    def _check_objects(self, job: Job, data: bytes | None) -> None:
+        if data and self.format > 9:
+            pins.check(self, job, data)
 
     def _hold(self, job: Job, more_bytes: int, cost: int) -> None:
         """Letting go is never refused, as a restored shard may start over a limit."""
@@ -420,6 +435,10 @@ class Jobs(dict[int, Job]):
     def _check_call(job: Job, call: Submit) -> None:
         if not job.takes_inputs:
             raise JobClosed(f"job {job.name!r} is closed")
+        if job.submitted >= limits.ROUNDS:
+            raise JobClosed(_used_up(job))
+        if (call.source is None) != (job.following is None):
+            raise Invalid(f"the inputs of job {job.name!r} come with a source's seal only if it has a source")
         if call.key is not None:
             check_name("key", call.key)
         if call.version:
@@ -471,6 +490,29 @@ def _stamp_change(job: Job, call: ChangeJob, spec: JobSpec) -> None:
 
 def check_fresh(job: Job, call: Submit) -> None:
     job.stamps.check(call.seen, (label_of(call), EVERY_INPUT), call.request)
+    if call.seen_round is not None:
+        job.stamps.check(call.seen, [ANY_SETTING])
+
+
+def check_change(job: Job, call: ChangeJob) -> None:
+    """Stale if it would undo what its caller had not seen: see stamps.py."""
+    job.stamps.check(call.seen, labels_of(call))
+    if call.seen_round is None:
+        return
+    labels = list(map(key_label, call.cancel)) if isinstance(call.cancel, list) else []
+    job.stamps.check(call.seen, [ANY_SETTING, *labels])
+    has_later = job.submitted > call.seen_round and (job.input is None or job.has_queued)  # not mere starts
+    if call.cancel is True or call.state in ("closed", "deleted"):
+        is_stale = has_later or call.seen != job.stamps.count
+    else:  # the keys of a queue on disk are not at hand
+        rounds = (job.labels.get(label, (0, b""))[0] for label in labels)
+        is_stale = has_later and any(job.spool.rows or number > call.seen_round for number in rounds)
+    if is_stale:
+        raise Stale("the job has been used since the call was made")
+
+
+def _used_up(job: Job) -> str:
+    return f"job {job.name!r} has its limit of {limits.ROUNDS:,} rounds; go on in a new job"
 
 
 def _look_again() -> Unavailable:

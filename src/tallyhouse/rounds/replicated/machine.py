@@ -15,104 +15,81 @@ time. A round is **sealed** once it and all before it have settled, which only m
 import heapq
 import itertools
 import math
-import zlib
-from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from tallyhouse import limits
 from tallyhouse.consensus.ballot import epoch
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.model.explaining.timeline import Stall
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.question import question_in_format_1, question_of
-from tallyhouse.rounds import abridging, agreement, migrations
-from tallyhouse.rounds.replicated import _sheet, cancels, notes, pages, records, trails
+from tallyhouse.model.question import question_of
+from tallyhouse.model.source import own_input
+from tallyhouse.rounds.replicated import (
+    _sheet,
+    agreement,
+    beside,
+    cancels,
+    deriving,
+    feeds,
+    migrations,
+    notes,
+    pages,
+    records,
+    trails,
+)
+from tallyhouse.rounds.replicated import times as timelines
 from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import (
     Answered,
     CheckedSubmit,
     Command,
     Entry,
+    Feed,
     NewKeys,
     Open,
+    Rebind,
     Reuse,
     SealWithdrawn,
     Skip,
     Unspool,
 )
+from tallyhouse.rounds.replicated.following import links
 from tallyhouse.rounds.replicated.inputs import SHELF_S
 from tallyhouse.rounds.replicated.jobs import Jobs
-from tallyhouse.rounds.replicated.names import Names
+from tallyhouse.rounds.replicated.keeping import trims
+from tallyhouse.rounds.replicated.legacy import openings as legacy
+from tallyhouse.rounds.replicated.objects import leases
+from tallyhouse.rounds.replicated.parts.held import ObjectCommand
 from tallyhouse.rounds.replicated.settling import Settling, Splits
+from tallyhouse.rounds.replicated.shard_state import Answer, ShardState
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image, image_of, is_filled, new_sheet, rules_of
 from tallyhouse.rounds.replicated.specs import fitted
 from tallyhouse.rounds.replicated.stamps import SWEEP_S
-from tallyhouse.rounds.replicated.state import UNDECIDED, Job, OpenSpecs, Round, SeatLog
-from tallyhouse.rounds.replicated.versions import unchosen
-from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob
-from tallyhouse.wire.cuts import NO_CUTS, with_cut
-from tallyhouse.wire.history import Record, Records
-from tallyhouse.wire.mesh import Survivors, job_of, round_key
+from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Queued, Round, SeatLog
+from tallyhouse.rounds.replicated.versions import binding, unchosen
+from tallyhouse.wire.calls import ConfirmUnlisted, CreateJob, TrimJob
+from tallyhouse.wire.cuts import with_cut
+from tallyhouse.wire.history import Record
+from tallyhouse.wire.mesh import job_of, round_key
 
-FORMAT_4_ROUNDS, FORMAT_4_SEATS = 16_384, 1 << 20  # that a job could have open
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
 
-Answer = int | Job | TallyhouseError | list["Answer"]
-
 _NO_RUNS = memoryview(b"")
+_meta_of = attrgetter("meta")
 
 
-class Machine:
+class Machine(ShardState):
+    jobs: Jobs
+
     def __init__(self) -> None:
-        self.clock = 0.0
-        self.stood_still = 0.0  # the sum of all outages
-        self.jobs = Jobs(self._store)
-        self.rounds: dict[int, Round] = {}
-        self.open = self.jobs.open
-        self.open_specs = OpenSpecs()
-        self.openings = 0  # so far, each of one job's next rounds
-        self.trailed: dict[int, Round] = {}  # the open rounds that keep their values
-        self.just_opened: list[Round] = []  # by the last entry
-        self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
-        self.names = Names()
-        self.retiring: list[tuple[float, int]] = []  # a heap of round keys; number 0 stands for a deleted job
-        self.retiring_runs: dict[int, list[int]] = {}  # the rounds that one of those keys stands for
-        self.seq = 0
-        self.key_hash = 0  # of the records' keys in their order, from format 5
-        self.trace = 0  # of what its entries have done, from format 7: see rounds/agreement.py
-        self.records: list[Record | Records] = []  # for the history; the owner takes them
-        self.cuts = NO_CUTS
-        self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
-        self.migrated_to = 0  # the highest format that it has applied, or 0 if its snapshot does not say
-        self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash
+        super().__init__(Jobs(self._store))
         self._settling = Settling(self, self._store, self._store_all, self._store_names)
-
-    @property
-    def epoch(self) -> int:
-        return epoch(self.cuts[-1].term)
-
-    @property
-    def numbering(self) -> tuple[int, int]:
-        """Replicas copy records by number, so this must be the same on all of them after each entry."""
-        return self.seq, self.key_hash
-
-    @property
-    def seats_held(self) -> int:
-        return self.jobs.team_seats.total()
-
-    def survivors(self, term: int) -> Survivors:
-        """For a leader of this term, whether or not its first entry has been applied."""
-        survivors: Survivors = {}
-        for job in self.jobs.values():
-            ending = [(self.epoch, job.opened)] if epoch(term) != self.epoch else []
-            for ended, opened in (*job.opened_by_epoch, *ending):
-                survivors.setdefault(ended, {})[job.id] = opened
-        return survivors
 
     def apply(self, entry: Entry, splits: Splits | None = None) -> list[Answer]:
         """Returns the answer to each command. `splits` are for an entry from before format 7."""
@@ -140,6 +117,8 @@ class Machine:
                 [*given, *entry.errors, *entry.seats, *entry.trails, *entry.widened, *sealing]
             )
         _sheet.record(self.sheets, entry.runs)
+        if self.jobs.storing:
+            leases.pin_results(self, entry.runs)
         for key in _sheet.rounds_given_blobs(entry.runs) if entry.format > 1 else ():
             if self.sheets[key].blob_bytes > pages.MANY_BYTES:
                 for page in pages.take_filled(self.open[key], self.sheets[key]):
@@ -155,7 +134,7 @@ class Machine:
         for key in entry.widened:
             self._widen(self.open[key])
         if entry.seals:
-            abridging.derive(entry, self.open, self.sheets)
+            deriving.derive(entry, self.open, self.sheets)
             self._settling.record(entry, splits)
         if self.jobs.stops:
             cancels.go_on(self.jobs, self.jobs.stops.pop(0))
@@ -165,12 +144,16 @@ class Machine:
             self._open(opening, len(list(alike)))
         answers = [self._command(command) for command in entry.commands]
         self.jobs.spools.finish_entry(self.jobs)
+        if entry.stalls:
+            self._store_stalls(entry.stalls)
         if entry.outage:
             self._pass_outage(entry.outage)
         if entry.shelved:
             self._shelve(entry.shelved)
         for job_id in filter(self.jobs.__contains__, entry.slowdowns):
             self.jobs[job_id].slowdown = entry.slowdowns[job_id]
+        for job_id in filter(self.jobs.__contains__, entry.past_budget):
+            self.jobs[job_id].past_budget = entry.past_budget[job_id]
         self._retire_due()
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         if entry.format > 6:
@@ -181,22 +164,6 @@ class Machine:
         """Once another state has replaced it. A large heap is seldom searched, so it must be in no cycle."""
         del self._settling, self.jobs.store
 
-    def admit(self, round_: Round, image: Image, cells: bytes) -> None:
-        """A round from a snapshot."""
-        round_.version = round_.spec.version or round_.version  # which a round of format 1 lacks
-        self._add(round_, new_sheet(round_, image, cells))
-        self._count(job_of(round_.key), round_.spec, 1, round_.sealed)
-
-    def _add(self, round_: Round, sheet: _sheet.RoundResults) -> None:
-        key = round_.key
-        self.rounds[key], self.sheets[key] = round_, sheet
-        if round_.asked.key is None:
-            self._unkeyed[job_of(key), round_.asked.input_hash] += 1
-        if not round_.sealed:
-            self.open[key] = round_
-            if round_.spec.keep_values:
-                self.trailed[key] = round_
-
     def _widen(self, round_: Round) -> None:
         old, sheet, job_id = round_.spec, self.sheets[round_.key], job_of(round_.key)
         round_.spec = old.with_seats(round_.next_fanout)
@@ -204,14 +171,6 @@ class Machine:
         self.sheets[round_.key] = new_sheet(round_, image_of(sheet), cells)
         self._count(job_id, old, -1, are_sealed=False)
         self._count(job_id, round_.spec, 1, are_sealed=False)
-
-    def _count(self, job_id: int, spec: JobSpec, rounds: int, are_sealed: bool) -> None:
-        self.jobs.team_seats[spec.team] += spec.fanout * rounds
-        self.jobs.seats[job_id] += spec.fanout * rounds
-        if are_sealed:
-            self.jobs.unretired[job_id] += rounds
-        else:
-            self.open_specs.add(spec, rounds)
 
     def is_orphan(self, record: Record) -> bool:
         """Whether its job has been deleted and forgotten. A stray or a newer record proves nothing.
@@ -237,9 +196,8 @@ class Machine:
         """A round seals by the latest deadline of its job's open rounds."""
         self.jobs.originals.keep(keys)
         dues = {job: max(self.clock, self.jobs[job].latest_due) for job in map(job_of, keys)}
-        for key, round_ in self.open.items() if self.jobs.format < 5 else ():
-            if job_of(key) in dues:
-                dues[job_of(key)] = max(dues[job_of(key)], round_.due)
+        if self.jobs.format < 5:
+            legacy.extend_dues(dues, self.open.values())
         for key in keys:
             round_, job_id = self.open[key], job_of(key)
             data = round_.asked.input
@@ -251,10 +209,17 @@ class Machine:
 
     def _pass_outage(self, seconds: float) -> None:
         """Each schedule keeps its phase, and the leader then skips the starts that it finds in the past."""
+        if self.jobs.format > 9:
+            self._store_stalls([Stall(self.calendar, self.calendar + seconds, "down")])
         self.stood_still += seconds
         for job in self.jobs.values():
             if job.spec.every:
                 job.next_start -= seconds
+
+    def _store_stalls(self, stalls: list[Stall]) -> None:
+        for job in self.jobs.values():
+            found = timelines.stalls(job, stalls, self.stood_still, self.calendar)
+            self.store_beside(job, found, beside.kept_until(job, self.clock))
 
     def _skip(self, skip: Skip) -> None:
         job = self.jobs[skip.job]
@@ -272,8 +237,18 @@ class Machine:
         if version > 6:
             job.latest_due = max(job.latest_due, started + spec.deadline)
         cells, alike = bytes(spec.fanout * SEAT_OUTCOME.itemsize), 0
+        if version > 9:
+            binding.bind_at_opening(job, opening.version)
+            if job.arrivals and (waits := timelines.waits(job, count, started + self.stood_still)):
+                self.store_beside(job, waits, beside.kept_until(job, self.clock))
         inputs, before = self.jobs.next_inputs(job, count), len(self.just_opened)
-        unchosen.bind(job, inputs, opening.version)
+        if job.followed and job.needed_from < math.inf:
+            self._hand_over(job, inputs)
+        elif version > 9 and any(map(_meta_of, inputs)):
+            metas = beside.metas(job, enumerate(inputs, job.opened + 1))
+            self.store_beside(job, metas, beside.kept_until(job, self.clock))
+        if version < 10:
+            unchosen.bind(job, inputs, opening.version)
         if version > 4 and openings.are_plain(job, inputs):
             new = {each.key: each for each in openings.plain_rounds(job, inputs, opening, self.stood_still)}
             self.rounds |= new
@@ -283,18 +258,14 @@ class Machine:
             }
             self.just_opened += new.values()
             job.opened, job.awaits_workers, alike, inputs = job.opened + count, False, count, []
+        terms_of = _terms_of if version > 3 else partial(legacy.terms_before_4, version)
         for asked in inputs:
             job.opened += 1
             if job.early and job.has_settled(job.opened):  # before a backup, or as it was withdrawn
                 cancels.pass_settled(self.jobs, job, asked, self.clock)
                 continue
-            bound = asked.bound_version if version > 3 else asked.version
-            judges = spec.version or (opening.version if bound == UNDECIDED else bound)
-            if version == 1:
-                question = question_in_format_1(asked.input, asked.key, spec.version)
-            else:
-                question = question_of(asked.input_hash, asked.key, judges)
-            own, key = fitted(spec, asked.input) if version > 3 else spec, round_key(job.id, job.opened)
+            judges, question, own = terms_of(spec, asked, opening)
+            key = round_key(job.id, job.opened)
             round_ = Round(key, own, asked, question, started, opening.eligible, job.unreported_skips)
             round_.version, round_.stood_still, job.unreported_skips = judges, self.stood_still, 0
             if version > 4:
@@ -322,10 +293,20 @@ class Machine:
         """Now, since it may be shelved by the seal. A seal is kept from the job's latest deadline then."""
         spec = round_.spec
         until = max(job.latest_due, round_.due + spec.deadline) + SHELF_S + (spec.keep or math.inf)
-        self._store(records.kept_input_key(job.id, round_.number), round_.asked.input, until)
+        self._store(records.kept_input_key(job.id, round_.number), own_input(spec, round_.asked.input), until)
         job.has_kept_inputs = True
 
+    def _hand_over(self, job: Job, inputs: list[Queued]) -> None:
+        """The inputs of the rounds that a followed job is opening."""
+        for found, until in links.handovers(job, list(enumerate(inputs, job.opened + 1)), self.clock):
+            self.store_beside(job, found, until)
+
+    def _note_arrival(self, job_id: int) -> None:
+        if self.jobs.format > 9 and (job := self.jobs.get(job_id)):
+            timelines.note_arrival(job, self.calendar)
+
     def _submit(self, command: CheckedSubmit) -> int:
+        self._note_arrival(command.call.job)
         number = self.jobs.submit(command, self.clock)
         if command.opening:
             job = self.jobs[command.call.job]
@@ -333,18 +314,22 @@ class Machine:
                 self._open(command.opening)
         return number
 
+    def _feed(self, command: Feed) -> int:
+        self._note_arrival(command.job)
+        count, job = feeds.feed(self.jobs, command, self.clock), self.jobs[command.job]
+        if command.opening and count == len(job.queue) == 1 and self._has_room(job):
+            self._open(command.opening)
+        return count
+
     def _submit_all(self, batch: NewKeys) -> list[Answer]:
+        self._note_arrival(batch.job)
         labels = records.key_labels(batch.keys)
         if submits.all_fit(self.jobs, batch, labels):
             return list(submits.queue_all(self.jobs, self.jobs[batch.job], batch, labels))
         return list(map(self._command, submits.one_by_one(batch)))
 
     def _has_room(self, job: Job) -> bool:
-        if self.jobs.format > 4:
-            return job.room > 0
-        may_have_many = self.jobs.format > 1 and job.spec.every is None
-        many = min(FORMAT_4_ROUNDS, FORMAT_4_SEATS // job.spec.fanout) if may_have_many else 0
-        return job.open_count < max(limits.OPEN_ROUNDS + 1, many)
+        return job.room > 0 if self.jobs.format > 4 else legacy.has_room(self.jobs.format, job)
 
     def _command(self, command: Command) -> Answer:
         try:
@@ -356,8 +341,16 @@ class Machine:
                 return self.jobs.reuse(command, self.clock)
             if isinstance(command, Unspool):
                 return self.jobs.spools.take(self.jobs, command, self.clock)
+            if isinstance(command, Feed):
+                return self._feed(command)
             if isinstance(command, SealWithdrawn):
                 return cancels.seal_withdrawn(self.jobs, command, self.clock)
+            if isinstance(command, Rebind):
+                return self.jobs.rebind(command)
+            if isinstance(command, TrimJob):
+                return trims.apply(self.jobs, command, self.clock, self.seq)
+            if isinstance(command, ObjectCommand):
+                return leases.apply(self, command)
             if isinstance(command, Answered):
                 return self.jobs.answered(command)
             if isinstance(command, ConfirmUnlisted):
@@ -474,17 +467,9 @@ class Machine:
             del self.jobs[job.id], self.jobs.seats[job.id], self.jobs.unretired[job.id]
             self.jobs.held.teams.pop(job.id, None)
 
-    def _store_names(self, names: list[tuple[int, str, float]]) -> None:
-        for worker, name, until in names:
-            self._store(records.name_key(worker), name.encode(), until)
 
-    def _store_all(self, keys: list[bytes], bodies: list[bytes], expires: float) -> None:
-        """As `_store` does for each, from format 5."""
-        self.records.append(Records(self.seq + 1, keys, bodies, expires))
-        self.seq, self.key_hash = self.seq + len(keys), zlib.crc32(b"".join(keys), self.key_hash)
-
-    def _store(self, key: bytes, body: bytes, expires: float) -> None:
-        self.seq += 1
-        if self.jobs.format > 4:
-            self.key_hash = zlib.crc32(key, self.key_hash)
-        self.records.append(Record(self.seq, key, body, expires))
+def _terms_of(spec: JobSpec, asked: Queued, opening: Open) -> tuple[str | None, bytes, JobSpec]:
+    """A round's version, question and definition."""
+    bound = asked.bound_version
+    judges = spec.version or (opening.version if bound == UNDECIDED else bound)
+    return judges, question_of(asked.input_hash, asked.key, judges), fitted(spec, asked.input)

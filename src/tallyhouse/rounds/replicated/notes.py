@@ -5,7 +5,6 @@ A saved state is kept with its round's input, so it is in snapshots and backups,
 
 import math
 from collections import defaultdict
-from typing import TYPE_CHECKING
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -14,29 +13,36 @@ from tallyhouse import limits
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.notes import Amounts, added
 from tallyhouse.model.question import short_hash
+from tallyhouse.rounds.replicated import beside
 from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.objects import pins
+from tallyhouse.rounds.replicated.shard_state import ShardState
 from tallyhouse.rounds.replicated.state import Account, Job, Round, Saved
 from tallyhouse.wire.mesh import SeatNote, job_of
 from tallyhouse.wire.worker import ACCOUNT_S, Note
 
-if TYPE_CHECKING:
-    from tallyhouse.rounds.replicated.machine import Machine
 
-
-def record(machine: "Machine", entry: Entry) -> None:
+def record(machine: ShardState, entry: Entry) -> None:
     saves: dict[int, list[SeatNote]] = defaultdict(list)
+    spending: dict[int, beside.Spending] = {}
     for each in entry.notes:
         if each.note.save is not None and each.key in machine.open:
             saves[each.key].append(each)
         elif each.note.spent and (job := machine.jobs.get(job_of(each.key))):
-            _spend(job, each.worker, each.note, machine.clock)
+            counted = _spend(job, each.worker, each.note, machine.clock)
+            if each.note.charges and each.key & 0xFFFFFFFF and job.state != "deleted":  # or its round is lost
+                spending.setdefault(job.id, beside.Spending(job)).add(each, counted)
+    for job_id, spent in spending.items():
+        machine.store_beside(machine.jobs[job_id], spent.records(), spent.expiry(machine.clock))
     machine.jobs.originals.keep(list(saves))
     for key, some in saves.items():
-        round_ = machine.open[key]
+        round_, job = machine.open[key], machine.jobs[job_of(key)]
         states = dict(round_.asked.saved or {})  # a snapshot may be reading the last
         for each in some:
             if supersedes(each, old := states.get(each.seat)):
                 states[each.seat] = saved_by(each, old if entry.format > 8 else None)
+                replaced = old.state if old else b""
+                pins.note_save(job, round_.number, states[each.seat].state, replaced, machine.clock)
         round_.asked = replace(round_.asked, saved=states)
 
 
@@ -100,11 +106,15 @@ def spent_after(job: Job, notes: list[SeatNote]) -> Amounts:
     return copy.spent
 
 
-def _spend(job: Job, worker: int, note: Note, clock: float) -> None:
-    """A worker opens an account only once it has given up or had confirmed all of the last."""
+def _spend(job: Job, worker: int, note: Note, clock: float) -> int:
+    """Returns the serial up to which its charges had been counted.
+
+    A worker opens an account only once it has given up or had confirmed all of the last.
+    """
     old = job.accounts.get(worker)
     if old and old.number > note.account:
-        return
+        return note.serial
+    charged = old.charged if old else 0
     counted = old.totals if old and old.number == note.account else {}
     risen = {name: total for name, total in note.spent.items() if total >= counted.get(name, 0)}
     spent = added(job.spent, {name: total - counted.get(name, 0) for name, total in risen.items()})
@@ -116,5 +126,7 @@ def _spend(job: Job, worker: int, note: Note, clock: float) -> None:
     }
     job.accounts.pop(worker, None)
     job.accounts[worker] = Account(note.account, counted | risen, clock)
+    job.accounts[worker].charged = max(charged, note.serial if note.charges else 0)
     while (oldest := next(iter(job.accounts))) and job.accounts[oldest].at < clock - 2 * ACCOUNT_S:
         del job.accounts[oldest]
+    return charged

@@ -4,27 +4,38 @@ Whoever is about to change or retire a round says so, and a copy is then kept fo
 Nothing is copied at the start, not even a list of the rounds: the jobs say which were open.
 """
 
-from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Protocol
 from weakref import WeakSet
 
 from msgspec.structs import replace
 
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import Image, image_of
-from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire.mesh import round_key
 
-if TYPE_CHECKING:
-    from tallyhouse.rounds.replicated.machine import Machine
-
 Original = tuple[Round, Image, bytes]  # the last is its sheet's cells
+
+
+class Live(Protocol):
+    """What a snapshot reads of the shard's state while that goes on changing."""
+
+    rounds: dict[int, Round]
+    sheets: dict[int, RoundResults]
+    openings: int
+    retiring: list[tuple[float, int]]
+    retiring_runs: dict[int, list[int]]
+
+    @property
+    def jobs(self) -> Mapping[int, Job]: ...
 
 
 class Frozen:
     """The rounds of one moment, which are read in the order of their keys."""
 
-    def __init__(self, machine: "Machine") -> None:
+    def __init__(self, machine: Live) -> None:
         self._rounds, self._sheets, self._count = machine.rounds, machine.sheets, len(machine.rounds)
         self._openings = machine.openings
         jobs = (job for job in machine.jobs.values() if job.opened > job.sealed)
@@ -75,7 +86,7 @@ class Originals:
     def __bool__(self) -> bool:
         return bool(self._frozen)
 
-    def freeze(self, machine: "Machine") -> Frozen:
+    def freeze(self, machine: Live) -> Frozen:
         self._frozen.add(frozen := Frozen(machine))
         return frozen
 

@@ -22,6 +22,7 @@ from tallyhouse.wire.history import DROP, Record
 
 OUTCOME_MEMORY_S = 150.0  # past the window for late work
 REQUEST_MEMORY_S = 3600.0  # for a repeated submit without a key
+BESIDE = b"c", b"e", b"t"  # kinds of record that are filed under the last round that they bear on
 BLOCK_KEYS = 1 << 21  # of one job, which are used again: more than a spool has rounds
 
 # A retired round's ledger: the outcomes that its own contributor list does not give.
@@ -53,7 +54,9 @@ class Asked(Struct, array_like=True):
 
 
 def asked_by(seal: SealRecord, input_hash: bytes, spec: JobSpec) -> Asked:
-    is_thin = seal.closed_by != "decided" and seal.fresh < share_of(spec.quorum, seal.fanout)
+    is_thin = seal.closed_by != "decided" and seal.fresh < share_of(
+        spec.quorum, seal.most_seats or seal.fanout
+    )
     return Asked(seal.round, input_hash, b"", seal.graded_by, seal.status, seal.needs, is_thin)
 
 
@@ -90,6 +93,44 @@ def input_key(job: int, number: int) -> bytes:
 
 def kept_input_key(job: int, number: int) -> bytes:
     return _KEY.pack(job, b"q", number)
+
+
+def object_key(job: int, id: bytes) -> bytes:
+    """Of a stored object that the job needs."""
+    return job.to_bytes(4) + b"b" + id
+
+
+def handover_key(job: int, number: int) -> bytes:
+    return _KEY.pack(job, b"f", number)
+
+
+def meta_key(job: int, number: int) -> bytes:
+    return _KEY.pack(job, b"m", number)
+
+
+def spend_key(job: int, number: int) -> bytes:
+    """Begins the keys of a round's spend, each of which has eight more bytes."""
+    return _KEY.pack(job, b"c", number)
+
+
+def shared_spend_key(job: int, last: int) -> bytes:
+    """Likewise, of the spend of some rounds of one block: see beside.py."""
+    return _KEY.pack(job, b"e", last)
+
+
+def wait_key(job: int, last: int) -> bytes:
+    """Of when some inputs were queued: see times.py."""
+    return _KEY.pack(job, b"a", last)
+
+
+def stall_key(job: int, last: int) -> bytes:
+    """Begins the keys of stalls, each of which has eight more bytes."""
+    return _KEY.pack(job, b"t", last)
+
+
+def number_in(key: bytes) -> int:
+    """Of a record that is filed under a round."""
+    return int.from_bytes(key[5:9])
 
 
 def blocks_prefix(job: int) -> bytes:
@@ -160,17 +201,26 @@ def is_block(key: bytes) -> bool:
     return key[4:5] == b"w" and job_of(key) is not None
 
 
+def is_object(key: bytes) -> bool:
+    return key[4:5] == b"b" and job_of(key) is not None
+
+
+def outlives_rewind(key: bytes) -> bool:
+    """Whether it stays true of a round that a restore opens again."""
+    return key[4:5] in BESIDE and job_of(key) is not None
+
+
 def may_replace(record: Record) -> bool:
     """Whether history may have let go of an earlier record for this one."""
     if is_key(record.key):
         return bool(label_decoder.decode(record.body).earlier)
-    return is_name(record.key) or is_order(record.key)
+    return is_name(record.key) or is_order(record.key) or is_object(record.key)
 
 
 def round_of(record: Record) -> int | None:
     """The sealed round that a job's record describes. A ledger is about deliveries, and describes none."""
     match record.key[4:5]:
-        case b"s" | b"d" | b"p" | b"q":
+        case b"s" | b"d" | b"p" | b"q" | b"f" | b"m" | b"a":
             return int.from_bytes(record.key[5:9])
         case b"k" | b"r":
             return label_decoder.decode(record.body).round

@@ -6,18 +6,20 @@ A spool stays as it is, and its blocks come with the history.
 
 import math
 from collections.abc import Collection
+from operator import attrgetter
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.following import links
 from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.notes import workers_of
 from tallyhouse.rounds.replicated.spooling.blocks import block_decoder, rounds_in
 from tallyhouse.rounds.replicated.stamps import Stamps
-from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Queued, Round, Saved
+from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Queued, Round, Saved, Trim
 from tallyhouse.wire.history import DROP, Record
 from tallyhouse.wire.mesh import round_key
 
@@ -59,17 +61,31 @@ def mark_old_states(job: Job) -> None:
         job.queue[place] = _marked(asked, first, named or next(known, None))
 
 
+def make_backlog(job: Job) -> None:
+    """No restored input starts without its workers, however it was submitted."""
+    job.awaits_workers, job.was_cancelled = not job.ended, False
+    job.queue[:] = [replace(each, is_single=False) if each.is_single else each for each in job.queue]
+    if job.spool:
+        job.spool.amend(slice(None), lambda terms: terms._replace(is_single=False))
+
+
 def rewound(machine: Machine, job: Job) -> Job:
     """Its open rounds go back to the head of its queue, so that each key keeps its round's number."""
+    queue = [each if each is _SETTLED else rewound_round(each) for each in unsealed(machine, job)]
+    return with_queue(job, queue)
+
+
+def with_queue(job: Job, queue: list[Queued]) -> Job:
+    """As it would stand with those as all of its rounds after its last seal."""
     had_opened = max(job.had_opened, job.opened)
-    queue = [each if each is _SETTLED else _rewound(each) for each in unsealed(machine, job)]
     job = replace(job, queue=queue, serials={}, stamps=Stamps(), opened=job.sealed, retired=job.sealed)
     job.labels, job.had_opened = {}, had_opened  # `put_back` makes the labels
     job.early_count = job.retired_place = 0
+    job.trims = (Trim(job.trimmed, 0.0, 0),) if job.trims else ()  # no old worker can ask a new cluster
     return replace(job, state="running", closing=True) if job.ended and queue else job
 
 
-def _rewound(asked: Queued) -> Queued:
+def rewound_round(asked: Queued) -> Queued:
     """Its seats' attempts are numbered afresh, so any later save supersedes those that it has."""
     saved = asked.saved and {
         seat: Saved(each.state, made_by=each.made_by) for seat, each in asked.saved.items()
@@ -89,17 +105,28 @@ def put_back(job: Job, inputs: dict[int, bytes], blocks: Collection[range] = ())
             break
         asked.input = b"" if asked.is_withdrawn else inputs.get(key, b"")
         count += 1
-    end = max((rounds.stop for rounds in blocks), default=0) if count == len(job.queue) else 0
-    spooled = max(0, end - job.spool.first)
-    if (count < len(job.queue) or spooled < len(job.spool)) and job.spec.every is None:
+    spooled = _in_a_row(job.spool.first, blocks) if count == len(job.queue) else 0
+    submitted, is_resumed = job.submitted, job.spec.every is not None or job.following is not None
+    if (count < len(job.queue) or spooled < len(job.spool)) and not is_resumed:
         job.closing = False  # the close came later still
     job.spool.keep_first(spooled)
     del job.queue[count:], job.early[count + len(job.spool) :]
     job.early_labels = {label: n for label, n in job.early_labels.items() if job.has_settled(n)}
     job.had_opened = min(job.had_opened, job.sealed + count)
     job.labels = job.labels_for(enumerate(job.queue, job.sealed + 1))
-    if job.closing and not job.has_queued:
+    if job.following:
+        links.rewind(job, submitted)
+    if job.closing and not (job.has_queued or job.is_owed_inputs):
         job.state = "closed"
+
+
+def _in_a_row(first: int, blocks: Collection[range]) -> int:
+    """How many rounds the blocks have, from that one up to their first gap."""
+    end = first
+    for rounds in sorted(blocks, key=attrgetter("start")):
+        if rounds.start <= end:
+            end = max(end, rounds.stop)
+    return end - first
 
 
 def take_from_block(machine: Machine, record: Record) -> None:
@@ -124,6 +151,10 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
     job = machine.jobs.get(records.job_of(subject.key) or 0)
     if job is None:
         return None
+    if records.is_object(record.key):
+        return record
+    if records.outlives_rewind(record.key):
+        return record if records.number_in(record.key) <= job.submitted else None
     if records.is_block(record.key):
         rounds = rounds_in(record.body)
         return record if any(number in job.spool for number in rounds) else None

@@ -44,7 +44,8 @@ typedef struct {
     bool sealed;
     Load fresh, late; /* of the accepted runs */
     double started, deadline, expires, low, high;
-    Py_ssize_t late_room, blob_room, result_room, growth;
+    double rounded[4]; /* accepted besides; NaN where there are fewer */
+    Py_ssize_t late_room, blob_room, result_room, growth, seats_each;
     PyObject *passed;
     uint64_t *counted; /* a Bloom filter of the workers with receipts, if a leader has made one */
 } RoundResults;

@@ -8,25 +8,23 @@ import math
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from itertools import count, groupby
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from msgspec.msgpack import encode
 from msgspec.structs import astuple, replace
 
-from tallyhouse.model.seal import VALUES_APART, Detail, KeptValues, SealRecord
+from tallyhouse.model.seal import VALUES_APART, Detail, KeptValues, SealRecord, encoded
 from tallyhouse.rounds.replicated import pages, records, trails
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.bulk import seals as bulk
 from tallyhouse.rounds.replicated.entry import Alike, Entry
 from tallyhouse.rounds.replicated.keeping import stretches
+from tallyhouse.rounds.replicated.parts.failing import failing_after
+from tallyhouse.rounds.replicated.shard_state import ShardState
 from tallyhouse.rounds.replicated.sheets import contributions
 from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Queued, Round
-from tallyhouse.rounds.replicated.versions import unchosen
-from tallyhouse.rounds.replicated.versions.failing import failing_after
+from tallyhouse.rounds.replicated.versions import binding, unchosen
 from tallyhouse.wire.mesh import RETELL_S, round_key
-
-if TYPE_CHECKING:
-    from tallyhouse.rounds.replicated.machine import Machine
 
 RESEND_S = 3.0  # after a seal, by when nearly all of its results have had their outcomes
 MANY_ROUNDS = 4000  # sealed and in memory: more than any period gives with the default late_window
@@ -50,7 +48,7 @@ class Splits(NamedTuple):
 class Settling:
     def __init__(
         self,
-        machine: "Machine",
+        machine: ShardState,
         store: Callable[[bytes, bytes, float], None],
         store_all: Callable[[list[bytes], list[bytes], float], None],
         store_names: Callable[[list[tuple[int, str, float]]], None],
@@ -76,19 +74,20 @@ class Settling:
                 self._store_names(machine.names.retell(entry.clock))
         for long_run, alike in zip(long_runs, entry.alike.values(), strict=True):
             job, like = machine.jobs[long_run.like.job_id], long_run.like
-            unchosen.note_grades(job, long_run.rounds, like.version)
+            if entry.format < 10:
+                unchosen.note_grades(job, long_run.rounds, like.version)
             self._seal_alike(job, long_run, entry)
             machine.open_specs.add(long_run.rounds[0].spec, -len(long_run.rounds))
             latest = [replace(like, elapsed=elapsed) for elapsed in alike.elapsed[-RECENT_ROUNDS:]]
             _tally(job, [like, *latest], entry)
         for run in runs:
             job, spec = machine.jobs[run[0][1].job_id], run[0][0].spec
-            for round_, seal, _ in run if job.unchosen else ():
+            for round_, seal, _ in run if job.unchosen and entry.format < 10 else ():
                 if seal.status != "short":
                     unchosen.note_grades(job, [round_], seal.version)
             if len(run) >= LONG_RUN and entry.format > 5 and _are_alike(run):
                 theirs, seals, people = zip(*run, strict=True)
-                self._seal_alike(job, bulk.Run(seals[0], theirs, list(map(encode, seals)), people), entry)
+                self._seal_alike(job, bulk.Run(seals[0], theirs, list(map(encoded, seals)), people), entry)
             else:
                 self._seal(job, run, entry)
             machine.open_specs.add(spec, -len(run))
@@ -98,7 +97,7 @@ class Settling:
         round_, seal, contributors = first
         rounds = map(self._machine.open.pop, map(round_key(seal.job_id, 0).__add__, alike.rounds))
         return bulk.Run(
-            seal, [round_, *rounds], [encode(seal), *alike.seals], [contributors, *alike.contributors]
+            seal, [round_, *rounds], [encoded(seal), *alike.seals], [contributors, *alike.contributors]
         )
 
     def _keep_names(self, rounds: Sequence[Round]) -> None:
@@ -147,7 +146,7 @@ class Settling:
             job.kept_until = max(job.kept_until, expires)
             if version > 4 and seal.fresh == seal.fanout:
                 round_.is_whole, detail.refusal = True, (round_.late_refusal.value, remembered)
-            store(records.seal_key(job.id, number), encode(seal), expires)
+            store(records.seal_key(job.id, number), encoded(seal), expires)
             store(
                 records.detail_key(job.id, number),
                 encode(detail if version > 4 else astuple(detail)[:3]),
@@ -266,8 +265,11 @@ class Settling:
 
 def _are_alike(run: list[Sealing]) -> bool:
     """As those of an `Alike` are."""
-    kinds = {(seal.fresh == seal.fanout, seal.is_stored_apart, seal.version) for _, seal, _ in run}
-    return kinds == {(True, False, run[0][1].version)}
+    kinds = {
+        (seal.fresh == seal.fanout, seal.is_stored_apart, seal.version, seal.status) for _, seal, _ in run
+    }
+    may_be_thin = any(seal.most_seats and seal.closed_by != "decided" for _, seal, _ in run)
+    return kinds == {(True, False, run[0][1].version, run[0][1].status)} and not may_be_thin
 
 
 def _are_next(job: Job, rounds: Sequence[Round]) -> bool:
@@ -286,14 +288,19 @@ def _leads_its_key(job: Job, round_: Round) -> bool:
 
 def _tally(job: Job, seals: list[SealRecord], entry: Entry) -> None:
     ran, version = [seal for seal in seals if not seal.cancelled], entry.format
-    statuses, latest = [seal.status for seal in ran], ran[-RECENT_ROUNDS:]
+    statuses = [seal.status for seal in ran]
+    if job.following:  # a round that asked no worker says nothing of them
+        ran = [seal for seal in ran if not (seal.source and seal.source.withheld)]
+    latest = ran[-RECENT_ROUNDS:]
     job.short += statuses.count("short")
     job.partial += statuses.count("partial")
     job.recent = (job.recent + [(seal.status, seal.elapsed) for seal in latest])[-RECENT_ROUNDS:]
+    if version > 9:
+        binding.note_graders(job, ran)
     if version > 2:
         job.last_version = next((s.version for s in reversed(ran) if s.status != "short"), job.last_version)
     if version > 3:
-        job.withdrawn += len(seals) - len(ran)
+        job.withdrawn += len(seals) - len(statuses)
         job.recent_deadlines = (job.recent_deadlines + [seal.deadline for seal in latest])[-RECENT_ROUNDS:]
     if version > 8 and job.spec.version is None:
         job.failing = failing_after(job.failing, ran, job.submitted, entry.clock)

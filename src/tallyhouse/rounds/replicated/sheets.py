@@ -24,10 +24,7 @@ GATHER_BYTES = 2 * limits.MIB  # of values, in one piece
 
 
 class Image(Struct, array_like=True):
-    """A sheet as it stands, but for its cells, which are stored apart to be compressed.
-
-    Format 1 had a third field, which decoding passes over.
-    """
+    """A sheet as it stands, but for its cells, which are stored apart to be compressed."""
 
     others: dict[tuple[int, int], int] = {}
     accepted_runs: memoryview = memoryview(b"")
@@ -53,7 +50,15 @@ def rules_of(spec: JobSpec) -> "Rules":
     aggregate = spec.aggregate
     low, high = aggregate.bounds or (math.nan, math.nan)
     room = share_of(spec.late_share, spec.fanout), limits.ROUND_BYTES, aggregate.room_bytes
-    return low, high, *room, aggregate.growth(0), aggregate.passed
+    return (
+        low,
+        high,
+        aggregate.rounded_bounds,
+        *room,
+        aggregate.growth(0),
+        aggregate.passed,
+        spec.seats_per_worker,
+    )
 
 
 def image_of(sheet: RoundResults) -> Image:
@@ -91,3 +96,9 @@ def _read(key: int, runs: bytes | memoryview, more_runs: bytes, room_bytes: int)
     )
     values = Values(kind, word, rows["worker"], rows["origin"], rows["seat"], blobs)
     return Contributions(people, values, arrivals)
+
+
+def receipts(sheet: RoundResults) -> int:
+    """How many seats have one."""
+    outcomes = np.frombuffer(sheet.cells, SEAT_OUTCOME)["outcome"]
+    return int(np.count_nonzero((outcomes > 0) & (outcomes < FIRST_CODE)))

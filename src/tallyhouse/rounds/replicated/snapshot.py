@@ -8,7 +8,6 @@ letting the loop run meanwhile.
 Definitions never change either, and thousands of rounds can share a large one. Each is stored and read once.
 """
 
-import io
 import mmap
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
@@ -17,33 +16,36 @@ from operator import attrgetter
 from typing import Any, TypeVar
 
 import zstandard
-from msgspec import Raw, Struct
-from msgspec.msgpack import Decoder, decode, encode
+from msgspec import Raw, Struct, field
+from msgspec.msgpack import decode, encode
 from msgspec.structs import astuple, replace
 
 from tallyhouse import limits
 from tallyhouse.aggregates import Aggregate
-from tallyhouse.errors import Invalid
+from tallyhouse.formats.numbers import FIRST_KEPT_FORMAT
+from tallyhouse.formats.older import as_of
+from tallyhouse.formats.strict import decode_stored
 from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.replicated.cancels import Stop
-from tallyhouse.rounds.replicated.entry import FORMAT
-from tallyhouse.rounds.replicated.jobs import with_hash
+from tallyhouse.rounds.replicated.entry import check_shard_format
+from tallyhouse.rounds.replicated.job_table import Stop
+from tallyhouse.rounds.replicated.legacy import snapshots as legacy
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.names import Names
 from tallyhouse.rounds.replicated.originals import Original
-from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME, Image
+from tallyhouse.rounds.replicated.parts.held import Sweeps
+from tallyhouse.rounds.replicated.sheets import Image
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.wire.cuts import NO_CUTS, Cuts
 from tallyhouse.wire.mesh import job_of
 
-PIECE_ROUNDS = 32  # whose cells were compressed together, before format 5
 PIECE_BYTES = 2 * limits.MIB
 PIECE_ITEMS = 512
 _ARRAY = b"\xdd"  # in MessagePack, before a length of four bytes
 _APART: Any = None  # in place of a definition
 
 T = TypeVar("T")
+Encode = Callable[[Any], bytes]
 
 
 class _StoredJob(Job):
@@ -90,6 +92,7 @@ class _Live(Struct, array_like=True):
     openings: int | None = None  # without it, rounds are stored in the order of opening
     trace: int = 0
     migrated_to: int = 0
+    sweeps: Sweeps = field(default_factory=Sweeps)
 
 
 class _Body(Struct, array_like=True):
@@ -99,7 +102,7 @@ class _Body(Struct, array_like=True):
     """
 
     live: bytes
-    images: list[Image]  # by round
+    images: list[legacy.StoredImage]  # by round
     cells: list[bytes]
     values: list[list[bytes]] = []  # by round: its accepted runs
     queue_lengths: list[int] = []  # by job
@@ -114,8 +117,13 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
 
     That calls `rest` after each piece of many small items, which keeps the interpreter from the loop.
     """
+    version = max(machine.jobs.format, FIRST_KEPT_FORMAT)
+
+    def encoded(value: Any) -> bytes:
+        return encode(as_of(value, version))
+
     jobs = list(machine.jobs.values())
-    live, specs = encode(_without_parts(machine)), _specs_of(jobs, [])
+    live, specs = encoded(_without_parts(machine)), _specs_of(jobs, [])
     queues = [[Queued(job.input or b"", None, b""), *job.queue] for job in jobs]
     labels = [job.labels.copy() for job in jobs]
     frozen = machine.jobs.originals.freeze(machine)
@@ -123,19 +131,19 @@ def capture(machine: Machine, rest: Callable[[], None] = lambda: None) -> Callab
     def finish() -> memoryview:
         keys = frozen.keys()
         used = {id(spec): spec for spec in map(frozen.spec_of, keys)}
-        definitions = _pack([*specs, *used.values()])
+        definitions = _pack([*specs, *used.values()], encoded)
         places = dict(zip(used, definitions.uses[len(specs) :], strict=True))
         body: tuple[Any, ...] = (
             _compress(live),
             *([], [], []),
             [len(queue) - 1 for queue in queues],
-            _in_pieces(((queued, queued.size) for queue in queues for queued in queue), rest),
+            _in_pieces(((queued, queued.size) for queue in queues for queued in queue), encoded, rest),
             replace(definitions, uses=definitions.uses[: len(specs)]),
-            _in_pieces(_parts(frozen.read(keys), places), rest),
-            _in_pieces(_labels(labels), rest),
+            _in_pieces(_parts(frozen.read(keys), places), encoded, rest),
+            _in_pieces(_labels(labels), encode, rest),
         )
         out = mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE)  # as freeing `bytes` would take 80 ms at 320 MiB
-        _write(out, (FORMAT, body))
+        _write(out, (version, body))
         return memoryview(out)[: out.tell()]
 
     return finish
@@ -156,24 +164,25 @@ def _parts(rounds: Iterable[Original], places: dict[int, Any]) -> Iterator[tuple
             yield (runs[at : at + PIECE_BYTES],), PIECE_BYTES
 
 
-def _in_pieces(items: Iterable[tuple[Any, int]], rest: Callable[[], None]) -> Iterator[bytes]:
+def _in_pieces(
+    items: Iterable[tuple[Any, int]], encoded: Encode, rest: Callable[[], None]
+) -> Iterator[bytes]:
     """Compressed lists of these items, each of which comes with its size."""
     some, total = [], 0
     for item, size in items:
         some.append(item)
         total += size
         if total >= PIECE_BYTES // 4 or len(some) == PIECE_ITEMS:
-            yield _compress(encode(some))
+            yield _compress(encoded(some))
             if len(some) == PIECE_ITEMS:
                 rest()
             some, total = [], 0
     if some:
-        yield _compress(encode(some))
+        yield _compress(encoded(some))
 
 
 def _items(pieces: list[bytes], kind: Any) -> Iterator[Any]:
-    decoder = Decoder(list[kind])
-    return (item for piece in pieces for item in decoder.decode(zstandard.decompress(piece)))
+    return (item for piece in pieces for item in decode_stored(zstandard.decompress(piece), list[kind]))
 
 
 def _write(out: mmap.mmap, item: Any) -> None:
@@ -197,12 +206,14 @@ def _append(out: mmap.mmap, data: bytes) -> None:
 
 def restore(data: bytes | memoryview) -> Machine:
     version, raw = decode(data, type=tuple[int, Raw])
-    check_format(version)
-    body = decode(raw, type=_Body)
-    live = decode(zstandard.decompress(body.live), type=_Live)
+    check_shard_format(version)
+    body: _Body = decode_stored(raw, _Body)
+    live: _Live = decode_stored(zstandard.decompress(body.live), _Live)
     jobs, rounds, specs = _defined(live, body.definitions)
     if version > 1:
-        _put_back(jobs, rounds, body)
+        inputs = _items(body.inputs, Queued)
+        _put_back(jobs, body, inputs)
+        legacy.put_back(rounds, body.images, body.values, inputs)
     machine = Machine()
     machine.clock, machine.stood_still, machine.seq = live.clock, live.stood_still, live.seq
     machine.names, machine.retiring, machine.cuts = live.names, live.retiring, live.cuts
@@ -210,37 +221,28 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.jobs.audit, machine.retiring_runs = AuditLog(live.audit), live.retiring_runs
     machine.settled = live.seq if live.settled is None else live.settled
     machine.trace, machine.migrated_to = live.trace, live.migrated_to
+    machine.sweeps = live.sweeps
     machine.jobs.format = live.migrated_to or version
     machine.jobs.update((job.id, job) for job in jobs)
-    for at, (round_, image) in enumerate(zip(rounds, body.images, strict=True)):
-        if not at % PIECE_ROUNDS:
-            cells = io.BytesIO(zstandard.decompress(body.cells[at // PIECE_ROUNDS]))
-        if not round_.sealed:
-            with_hash(round_.asked)
-        machine.admit(round_, image, cells.read(round_.spec.fanout * SEAT_OUTCOME.itemsize))
+    legacy.admit(machine, rounds, body.images, body.cells)
     _admit_parts(machine, body.rounds, specs)
     machine.jobs.stops, machine.openings = live.stops, live.openings or 0
-    for place, round_ in enumerate(machine.open.values() if live.openings is None else ()):
-        round_.opening = round_.opening or place - len(machine.open)
+    if live.openings is None:
+        legacy.number_openings(machine)
     for round_ in sorted(machine.open.values(), key=attrgetter("opening")):
         machine.open.move_to_end(round_.key)
     machine.jobs.recount()
     return machine
 
 
-def check_format(version: int) -> None:
-    if version not in (1, 2, 3, 4, 5, 6, 7, 8, FORMAT):
-        raise Invalid(f"the shard's data has format {version}, and this release reads {FORMAT}: upgrade it")
-
-
 def _specs_of(jobs: Iterable[Job], rounds: Iterable[Round]) -> list[Any]:
     return [spec for job in jobs for spec in (job.spec, job.first_spec)] + [each.spec for each in rounds]
 
 
-def _pack(specs: list[JobSpec]) -> _Definitions:
-    aggregates, places = _distinct([spec.aggregate for spec in specs], lambda each: _compress(encode(each)))
+def _pack(specs: list[JobSpec], encoded: Encode) -> _Definitions:
+    aggregates, places = _distinct([spec.aggregate for spec in specs], lambda each: _compress(encoded(each)))
     place_of = {id(spec): place for spec, place in zip(specs, places, strict=True)}
-    return _Definitions(aggregates, *_distinct(specs, lambda spec: encode((spec.bare, place_of[id(spec)]))))
+    return _Definitions(aggregates, *_distinct(specs, lambda spec: encoded((spec.bare, place_of[id(spec)]))))
 
 
 def _distinct(items: list[T], encoded: Callable[[T], bytes]) -> tuple[list[bytes], list[int]]:
@@ -252,8 +254,8 @@ def _distinct(items: list[T], encoded: Callable[[T], bytes]) -> tuple[list[bytes
 
 
 def _unpack(stored: _Definitions) -> list[JobSpec]:
-    aggregates = [decode(zstandard.decompress(data), type=Aggregate) for data in stored.aggregates]
-    pairs = (decode(data, type=tuple[JobSpec, int]) for data in stored.specs)
+    aggregates = [decode_stored(zstandard.decompress(data), Aggregate) for data in stored.aggregates]
+    pairs = (decode_stored(data, tuple[JobSpec, int]) for data in stored.specs)
     return [replace(bare, aggregate=aggregates[place]) for bare, place in pairs]
 
 
@@ -293,21 +295,17 @@ def _without_parts(machine: Machine) -> _Live:
         machine.openings,
         machine.trace,
         machine.migrated_to,
+        machine.sweeps,
     )
 
 
-def _put_back(jobs: list[Job], rounds: list[Round], body: _Body) -> None:
-    inputs = _items(body.inputs, Queued)
+def _put_back(jobs: list[Job], body: _Body, inputs: Iterator[Queued]) -> None:
     for job, queue_length in zip(jobs, body.queue_lengths, strict=True):
         standing, *job.queue = islice(inputs, 1 + queue_length)
         if job.input is not None:
             job.input = standing.input
     for place, label, latest in _items(body.labels, tuple[int, bytes, tuple[int, bytes]]):
         jobs[place].labels[label] = latest
-    for round_, image, pieces in zip(rounds, body.images, body.values, strict=True):
-        if not round_.sealed:
-            round_.asked = next(inputs)
-        image.accepted_runs = memoryview(b"".join(map(zstandard.decompress, pieces)))
 
 
 def _admit_parts(machine: Machine, pieces: list[bytes], specs: list[JobSpec]) -> None:

@@ -17,7 +17,7 @@ from tallyhouse.wire.calls import ChangeJob
 def changed_spec(spec: JobSpec, call: ChangeJob) -> JobSpec:
     if not call.spec:
         return spec
-    if fixed := {"aggregate", "handler", "team"} & call.spec.keys():
+    if fixed := {"aggregate", "handler", "team", "source"} & call.spec.keys():
         raise Invalid(f"a job's {min(fixed)} cannot be changed; create another job")
     follows_panel = {"fanout": 0} if call.spec.get("panel") else {}
     try:
@@ -42,8 +42,9 @@ def fitted(spec: JobSpec, data: bytes) -> JobSpec:
 
 
 def check_input(spec: JobSpec, data: bytes, what: str = "the input") -> None:
-    if len(data) > limits.INPUT_BYTES or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
-        limits.check_size(what, len(data), limits.INPUT_BYTES)
+    most = limits.INPUT_BYTES if spec.source is None else limits.TASK_BYTES
+    if len(data) > most or len(data) * spec.fanout > limits.FANNED_INPUT_BYTES:
+        limits.check_size(what, len(data), most)
         limits.check_size(f"{what} times the fan-out", len(data) * spec.fanout, limits.FANNED_INPUT_BYTES)
 
 

@@ -7,6 +7,10 @@ waits then reads the count and calls again (see wire/caller.py). A late copy has
 
 A call that was sent more than once stamps what it names even if it changes nothing, so that no other copy
 can do what the answered one did not. Old stamps are dropped, and raise a floor that stands for all of them.
+
+An HTTP request is dated by its sender, whose ETag holds the count and the job's highest round, `seen_round`.
+Nobody makes its call afresh. It is also stale after a change of any setting, or if it would overwrite or drop
+an input that came after that round, since a key's first input leaves no stamp.
 """
 
 from collections.abc import Iterable
@@ -21,6 +25,7 @@ from tallyhouse.wire.calls import ChangeJob, follows
 MOST_STAMPS = 16_384  # of one job
 SWEEP_S = 30.0  # a stamp lasts from one to two of these
 EVERY_INPUT = b"*"  # a label that any submit would overwrite, besides its own
+ANY_SETTING = b"s"
 _EVERY_HASH = short_hash(EVERY_INPUT)
 
 

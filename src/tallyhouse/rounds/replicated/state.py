@@ -2,28 +2,30 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Literal, TypeGuard
+from typing import Annotated, Literal, TypeGuard
 
 import numpy as np
 from msgspec import Struct, field
 
 from tallyhouse import limits
-from tallyhouse.model.job import ANY_VERSION, UNCHOSEN, JobInfo, JobSpec, describe_version
+from tallyhouse.formats.older import Since
+from tallyhouse.model.job import ANY_VERSION, JobInfo, JobSpec
 from tallyhouse.model.job import UNDECIDED as UNDECIDED
 from tallyhouse.model.notes import Amounts, Meta, describe
 from tallyhouse.model.outcome import Code
-from tallyhouse.model.seal import SealRecord, Trail
+from tallyhouse.model.seal import SealRecord, SourceRound, Trail
 from tallyhouse.model.slowdown import Slowdown
-from tallyhouse.rounds.replicated.keeping.lifetimes import Lifetimes
-from tallyhouse.rounds.replicated.spooling.spool import Spool
+from tallyhouse.rounds.replicated.parts.failing import Failing
+from tallyhouse.rounds.replicated.parts.following import Followed, Following
+from tallyhouse.rounds.replicated.parts.held import Held
+from tallyhouse.rounds.replicated.parts.lifetimes import Lifetimes
+from tallyhouse.rounds.replicated.parts.runs import Run
+from tallyhouse.rounds.replicated.parts.spool import Spool, Terms
 from tallyhouse.rounds.replicated.stamps import Stamps
-from tallyhouse.rounds.replicated.versions.failing import Failing
-from tallyhouse.rounds.replicated.versions.runs import Run
 
 ERROR_SAMPLES = 3  # of one round
 RECENT_ROUNDS = 8
-LATEST_INPUTS = 256  # of a restored job, whose versions can end its wait
-OTHER_VERSION_S = 30  # for which such a version's workers wait for those of its next input
+UNCHOSEN = "\0"  # begins the version of some inputs of formats 7 to 9: see versions/unchosen.py
 
 Earlier = Sequence[tuple[int, bytes]]  # a key's earlier rounds, each with its input's hash
 FrozenEarlier = tuple[tuple[int, bytes], ...]  # an empty list for each open round would slow the collector
@@ -33,7 +35,7 @@ def is_unchosen(version: str | None) -> TypeGuard[str]:
     return version is not None and version.startswith(UNCHOSEN)
 
 
-def _bound(version: str | None) -> str | None:
+def bound_of(version: str | None) -> str | None:
     return UNDECIDED if version == ANY_VERSION or is_unchosen(version) else version
 
 
@@ -55,6 +57,7 @@ class Account(Struct, array_like=True, gc=False):
     number: int
     totals: Amounts
     at: float
+    charged: Annotated[int, Since(10)] = 0  # the serial of its latest note with charges
 
 
 class Queued(Struct, array_like=True, gc=False):
@@ -70,6 +73,9 @@ class Queued(Struct, array_like=True, gc=False):
     is_excused: bool = False  # it was restored past the limits on inputs, and its bytes do not count
     meta: Meta | None = None
     saved: dict[int, Saved] | None = None  # by seat, once its round has opened
+    is_single: Annotated[bool, Since(10)] = False  # in no backlog, so it starts even with too few workers
+    is_chosen: Annotated[bool, Since(10)] = False  # no caller has named its version
+    source: Annotated[SourceRound | None, Since(10)] = None  # of a following job, whose `input` has that seal
 
     @property
     def size(self) -> int:
@@ -80,12 +86,21 @@ class Queued(Struct, array_like=True, gc=False):
     @property
     def withdrawn(self) -> "Queued":
         label = self.label if self.key is None else b""
-        return Queued(b"", self.key, label, b"", self.input_hash, is_withdrawn=True)
+        return Queued(b"", self.key, label, b"", self.input_hash, is_withdrawn=True, source=self.source)
+
+    @property
+    def withheld(self) -> str | None:
+        """Why a follower's input counts as withdrawn, unless that is by its own job's cancel."""
+        return self.source.withheld if self.source else None
+
+    @property
+    def terms(self) -> Terms:
+        return Terms(self.owners, self.version, self.is_single, self.is_chosen)
 
     @property
     def bound_version(self) -> str | None:
         """For a job that names none. Versions mix only while the job says so."""
-        return _bound(self.version)
+        return bound_of(self.version)
 
 
 class Stretch(Struct, frozen=True, array_like=True, gc=False):
@@ -98,6 +113,14 @@ class Stretch(Struct, frozen=True, array_like=True, gc=False):
     sealed_by: float
     seals_until: float
     lists_until: float
+
+
+class Trim(Struct, frozen=True, array_like=True, gc=False):
+    """See keeping/trims.py."""
+
+    last: int
+    outcomes_until: float
+    seq: int  # no record of those rounds has a higher number
 
 
 class Job(Struct, array_like=True):
@@ -153,9 +176,39 @@ class Job(Struct, array_like=True):
     last_settled_unopened: int = 0  # as a withdrawn input can
     stretches: tuple[Stretch, ...] = ()
     failing: tuple[Failing, ...] = ()  # since format 9
-    unchosen: tuple[Run, ...] = ()  # likewise
+    unchosen: tuple[Run, ...] = ()  # only in format 9
     last_of_unknown_keep: int = 0  # rounds up to this one may have opened with any
     slowdown: Slowdown | None = None  # since format 9
+    past_budget: int = 0  # tasks that were out as its budget ran out, or dealt after. Since format 10.
+    # The versions that have graded it. UNDECIDED stands for any from before format 10, or too long ago.
+    graders: tuple[str | None, ...] = (UNDECIDED,)
+    chosen: tuple[str | None, ...] = ()  # the versions that its queued inputs may have without naming them
+    trims: tuple[Trim, ...] = ()  # the latest is last
+    objects: dict[bytes, Held] = {}  # by id, since format 10: see objects/
+    following: Following | None = None
+    followed: Followed | None = None
+    has_beside: bool = False  # any record of beside.py's, since format 10
+    arrivals: tuple[tuple[int, float], ...] = ()  # of its unsealed rounds' inputs: see times.py
+    untimed: int = 0  # the rounds up to this one were submitted before format 10
+
+    @property
+    def trimmed(self) -> int:
+        """The rounds up to this one have expired, whatever their records say."""
+        return self.trims[-1].last if self.trims else 0
+
+    @property
+    def needed_from(self) -> float:
+        """Its oldest round that a follower has yet to be fed."""
+        return self.followed.needed_from if self.followed else math.inf
+
+    def was_missed(self, number: int) -> bool:
+        """Whether some follower may lack a round for this one."""
+        return self.followed is not None and self.followed.was_missed(number)
+
+    @property
+    def is_owed_inputs(self) -> bool:
+        """Whether it is a follower that has more to come from its source."""
+        return self.following is not None and not self.following.is_done
 
     @property
     def submitted(self) -> int:
@@ -166,11 +219,11 @@ class Job(Struct, array_like=True):
         return bool(self.queue or self.spool.rows)
 
     def queued(self, number: int) -> Queued:
-        """Of a spooled input, it has only the owners and the version, and whether it was withdrawn."""
+        """Of a spooled input, it has only the terms, or that it was withdrawn."""
         if number not in self.spool:
             return self.queue[number - self.opened - 1]
         if terms := self.spool.terms_of(number):
-            return Queued(b"", None, b"", owners=terms.owners, version=terms.version)
+            return Queued(b"", None, b"", **terms._asdict())
         return Queued(b"", None, b"", is_withdrawn=True)
 
     @property
@@ -203,6 +256,8 @@ class Job(Struct, array_like=True):
         """A record of that round lasts at least so long, whatever expiry it was stored with."""
         if number > self.sealed:
             return -math.inf if self.ended and number > self.opened else math.inf
+        if number >= self.needed_from and not is_of_list:
+            return math.inf
         covering = (each for each in self.stretches if each.first <= number <= each.last)
         return max(
             (each.lists_until if is_of_list else each.seals_until for each in covering), default=-math.inf
@@ -272,30 +327,13 @@ class Job(Struct, array_like=True):
         return min(self.room, self.to_reopen) if self.is_halted else self.room
 
     @property
-    def awaited_version(self) -> str | None:
-        """That whose workers end a restored job's wait at once."""
-        if self.spec.version is not None or self.was_cancelled or not self.queue:
-            return UNDECIDED
-        return self.queue[0].bound_version
-
-    @property
-    def later_versions(self) -> set[str | None]:
-        """Those whose workers end it after a while. No input waits for ever behind another version's."""
-        if self.awaited_version == UNDECIDED:
-            return set()
-        latest = {each.bound_version for each in self.queue[-LATEST_INPUTS:] if not each.is_withdrawn}
-        latest |= {_bound(terms.version) for terms in self.spool.all_terms}
-        return latest - {self.awaited_version}
+    def known_graders(self) -> tuple[str | None, ...]:
+        is_listed = self.last_version == UNDECIDED or self.last_version in self.graders
+        return self.graders if is_listed else (*self.graders, self.last_version)
 
     @property
     def restored_wait(self) -> str:
-        if self.held:
-            return "it was restored with --paused, and waits to be resumed"
-        if not self.awaits_workers or not self.has_input:
-            return ""
-        version = "" if self.awaited_version == UNDECIDED else f" of {describe_version(self.awaited_version)}"
-        limit = f", for up to {OTHER_VERSION_S} s once a later input has its own" * bool(self.later_versions)
-        return f"it was restored, and waits for enough workers{version} to reach its floor{limit}"
+        return "it was restored with --paused, and waits to be resumed" if self.held else ""
 
     @property
     def has_input(self) -> bool:
@@ -314,7 +352,8 @@ class Job(Struct, array_like=True):
         most = self.most_open
         if self.spool.rows:
             most = min(most, self.open_count + len(self.queue))
-        return max(0, min(most - self.open_count, limits.UNSEALED_ROUNDS - (self.opened - self.sealed)))
+        last = min(self.sealed + limits.UNSEALED_ROUNDS, limits.ROUNDS)
+        return max(0, min(most - self.open_count, last - self.opened))
 
     @property
     def load(self) -> float:
@@ -350,6 +389,8 @@ class Job(Struct, array_like=True):
             recent_deadlines=self.recent_deadlines,
             blocked=blocked,
             spent=self.spent,
+            changes=self.stamps.count,
+            trimmed=self.trimmed,
         )
 
 
@@ -450,6 +491,12 @@ class Round(Struct, array_like=True, gc=False):
         """Whether its late work could join any round. A key's own rounds take none of each other's."""
         late = self.spec.late
         return not self.stopped_with and (late == "carry" or (late == "auto" and self.asked.key is None))
+
+    @property
+    def patience_s(self) -> float:
+        """Promise 4's. Only a submitted input has a key or a label."""
+        is_standing = self.asked.key is None and not self.asked.label
+        return self.spec.standing_patience_s if is_standing else self.spec.patience_s
 
     @property
     def may_settle(self) -> bool:

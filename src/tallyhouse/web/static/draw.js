@@ -42,8 +42,10 @@ function svg(tag, attributes, ...children) {
 /** A heading that starts with ">" sets its column to the right. */
 export function table(headings, rows) {
   const side = headings.map((heading) => (heading.startsWith(">") ? "right" : ""));
-  const row = (tag, cells) => el("tr", "", ...cells.map((cell, i) => el(tag, side[i], cell)));
-  const head = row("th", headings.map((heading) => heading.replace(/^>/, "")));
+  const labels = headings.map((heading) => heading.replace(/^>/, ""));
+  const labelled = (cell, i) => Object.assign(cell.dataset, { label: labels[i] }) && cell; // for a phone
+  const row = (tag, cells) => el("tr", "", ...cells.map((cell, i) => labelled(el(tag, side[i], cell), i)));
+  const head = row("th", labels);
   return el("table", "", el("thead", "", head), el("tbody", "", ...rows.map((cells) => row("td", cells))));
 }
 

@@ -3,7 +3,9 @@
 import { $, arrivals, bar, ceiling, count, counted, el, fill, legend, percent, precise, seconds, table, timeline } from "./draw.js";
 
 const ROWS = 50;
+const MOST_POOLS = 50; // that a node lists
 const MESSAGE_CHARS = 300;
+const VALUE_CHARS = 4000;
 const CLOSED = {
   quorum: "on its quorum",
   cancelled: "when it was cancelled",
@@ -77,15 +79,25 @@ export function showPools(pools) {
   fill($("pools"), pools.length ? table(headings, rows) : note("None is known."));
 }
 
-/** Worst first: those that are blocked now, then by the share of short rounds, of partial ones, and of skipped starts. */
+/** Worst first: those that are blocked now, then by the share of short rounds, of partial ones, and of skipped starts.
+ * Blocked jobs take no more than half of the rows from the rest. */
 export function rank(jobs, filter) {
-  return jobs
+  const sorted = jobs
     .filter((job) => job.name.toLowerCase().includes(filter.toLowerCase()))
     .sort((a, b) => isBlocked(b) - isBlocked(a) || ["short", "partial", "skipped"].map((kind) => shareOf(b, kind) - shareOf(a, kind)).find(Boolean) || 0);
+  const [blocked, rest] = [sorted.filter(isBlocked), sorted.filter((job) => !isBlocked(job))];
+  const room = Math.max(ROWS / 2, ROWS - rest.length);
+  return [...blocked.slice(0, room), ...rest, ...blocked.slice(room)];
+}
+
+function hasNoWorkers(job, { pools, live }) {
+  const own = pools.filter((pool) => pool.handler === job.handler && pool.tags.every((tag) => job.needs.includes(tag)));
+  const isUnserved = own.length ? own.some((pool) => pool.workers === 0) : pools.length < MOST_POOLS;
+  return wouldStart(job) && live.count !== null && isUnserved;
 }
 
 /** `ranked` is null if the jobs have never been listed. */
-export function showJobs(ranked, picked, filter) {
+export function showJobs(ranked, picked, filter, status) {
   if (!ranked) return fill($("jobs"), note("The jobs are unknown until every shard has a leader."));
   const focused = document.activeElement.dataset;
   const rows = ranked.slice(0, ROWS).map((job) => {
@@ -95,6 +107,7 @@ export function showJobs(ranked, picked, filter) {
     const held = isBlocked(job) ? pill("blocked", "short") : el("span", "dim", job.state);
     const state = job.blocked ? el("span", "", held, el("span", "dim why", job.blocked)) : el("span", "dim", job.state);
     state.title = job.blocked;
+    if (hasNoWorkers(job, status)) state.append(" ", pill("no workers", "partial"));
     state.append(...progressOf(job).map((text) => el("span", "dim why", text)));
     const elapsed = job.recent.at(-1)?.[1];
     const deadline = job.recent.length ? job.recent_deadlines.at(-1) : job.deadline; // an earlier release kept none
@@ -114,8 +127,11 @@ export function showJobs(ranked, picked, filter) {
 
 /** What its counts leave out. */
 function progressOf(job) {
-  const amounts = Object.entries(job.spent).map(([name, amount]) => `${precise(amount)} ${name}`);
-  return [settledEarly(job), amounts.length && `spent ${amounts.join(", ")}`].filter(Boolean);
+  const listed = (verb, amounts) => Object.keys(amounts).length && `${verb} ${Object.entries(amounts).map(([name, amount]) => `${precise(amount)} ${name}`).join(", ")}`;
+  const queued = job.submitted - Math.max(job.opened, job.settled);
+  const unanswered = [[job.submitted - job.settled - queued, "open"], [queued, "queued"]].filter(([amount]) => amount > 0);
+  const waiting = unanswered.map(([amount, state]) => `${count(amount)} ${state}`).join(", ");
+  return [waiting, settledEarly(job), listed("spent", job.spent), listed("budget", job.budget)].filter(Boolean);
 }
 
 /** A job's withdrawn inputs may lie on either side of its last seal, so this is not always known exactly. */
@@ -149,9 +165,43 @@ function lastOfGroup(lines) {
   return box < 0 ? lines : lines.slice(box + 1).flatMap((line) => line.match(/^ +\| ?(.*)/)?.[1] ?? []);
 }
 
-/** `round` is an explanation, or the reason why there is none. */
+/** A text stays as it is, and anything else is JSON. */
+function textOf(value) {
+  const text = typeof value === "string" ? value : JSON.stringify(value);
+  return text.length > VALUE_CHARS ? `${text.slice(0, VALUE_CHARS)}…` : text;
+}
+
+/** Each of `seal` and `answers` may be the reason why there is none, or be absent. */
+function answersOf({ seal, answers }) {
+  if (!seal) return [note("Choose this round by its number to see its value.")];
+  if (typeof seal === "string") return [note(seal)];
+  const value = seal.status === "short" ? note("A short round has no value.") : el("pre", "value", textOf(seal.value));
+  if (typeof answers === "string") return [value, note(answers)];
+  const rows = answers.slice(0, ROWS).map((seat) => [
+    el("span", "name", seat.worker ?? "–", el("span", "dim", seat.tag ? ` ${seat.tag}` : "")),
+    el("span", seat.state ?? "", seat.state ?? "–"),
+    el("span", "answer", seat.error ? messageOf(seat.error) : seat.value === null ? "–" : textOf(seat.value)),
+  ]);
+  const isKept = answers.some((seat) => seat.attempts !== null);
+  const advice = isKept ? [] : [note("Only a job with keep_values keeps each answer.")];
+  return [value, el("div", "answers", table(["Worker", "Seat", "Answer"], rows)), ...more(answers, " seats"), ...advice];
+}
+
+function showProgress(round) {
+  const seats = Object.entries(round.seats);
+  const time = round.state === "open" ? `${seconds(round.elapsed)} into its ${seconds(round.deadline)}.` : `Behind ${counted(round.ahead, "input")}.`;
+  const facts = [round.cause && `It is held back: ${round.cause}.`, round.key !== null && `Key: ${round.key}`];
+  fill($("round"),
+    el("p", "", pill(round.state, "running"), ` Round ${round.round}. ${time} `, el("span", "dim", facts.filter(Boolean).join(" "))),
+    bar(seats, seats.reduce((sum, [, amount]) => sum + amount, 0)),
+    legend(seats.map(([state, amount]) => [state, `${count(amount)} ${state}`])),
+  );
+}
+
+/** `round` is an explanation with its answers, an unsealed round's progress, or the reason why there is neither. */
 export function showRound(round) {
   if (typeof round === "string") return fill($("round"), note(round));
+  if (round.state) return showProgress(round);
   const owed = ["running", "waiting", "unknown"].map((state) => [state, round[state]]);
   const seats = Object.entries(round.seats).flatMap((seat) => (seat[0] === "owed" ? owed : [seat]));
   const zones = Object.entries(round.zones).slice(0, ROWS).map(([zone, states]) => [
@@ -167,6 +217,7 @@ export function showRound(round) {
     el("p", "", pill(round.status), ` Round ${round.round}. Closed ${CLOSED[round.closed_by]} after ${seconds(round.elapsed)}. `,
       el("span", "dim", facts.filter(Boolean).join(" "))),
     ...[...new Set(round.errors.map(messageOf))].map((message) => el("p", "message failed", message)),
+    ...answersOf(round),
     bar(seats, round.fanout),
     legend(seats.map(([state, amount]) => [state, `${count(amount)} ${state}`])),
     ...round.causes.map((cause) => el("p", "", cause)),

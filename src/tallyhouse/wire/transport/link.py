@@ -15,20 +15,23 @@ from msgspec.msgpack import Decoder, encode
 
 from tallyhouse import errors, limits
 from tallyhouse.errors import Invalid, Overloaded, ProtocolError, TallyhouseError, Unavailable
+from tallyhouse.formats import numbers
+from tallyhouse.formats.numbers import OWN_RELEASE, RELEASE, UNKNOWN_FORMATS, Release
+from tallyhouse.formats.older import as_of, since
 from tallyhouse.values import text_fault
-from tallyhouse.wire.frames import LINK_PROTOCOL, Splitter, check_protocol, decode, frame, frame_of
+from tallyhouse.wire.frames import HEADER, LARGE_BYTES, Splitter, decode, frame, frame_of
+from tallyhouse.wire.transport import compression
 from tallyhouse.wire.transport.handshakes import serve
 from tallyhouse.wire.transport.names import resolve
 from tallyhouse.wire.transport.preamble import GroupListener, connect_to_group
 from tallyhouse.wire.transport.proxy import Proxy
-from tallyhouse.wire.transport.tcp import tcp_info
+from tallyhouse.wire.transport.tcp import is_local, tcp_info
 
-GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT = range(32, 41)
+GREET, READY, CLOSE, NOTICE, CALL, REPLY, FAIL, CANCEL, BEAT, COMPRESSED_NOTICE = range(32, 42)
 GREET_S = 3.0
 NUDGE_S = 0.2  # between beats to a peer that has not answered the greeting. If it rebooted, one gets a reset.
 BACKLOG_BYTES = 96 * limits.MIB  # unsent; past it the peer is cut off
 GATHER_BYTES = 4096  # a larger frame is written at once
-SERIAL_BYTES = 32  # at most, around a call in its frame
 CALLS = 20_000  # being answered for one peer
 SLICE_CALLS = 32  # that are begun in one turn of the loop, in about 3 ms
 UNBEGUN_CALLS = 4096  # that may wait for that,
@@ -40,10 +43,19 @@ _numbered = Decoder(tuple[int, Raw])
 _strangers: "dict[Link, None]" = {}  # this process's accepted links that have not greeted, oldest first
 
 
-class Greeting(Struct, kw_only=True):
-    protocol: int = LINK_PROTOCOL
-    token: str
+class Offer(Struct, kw_only=True):
+    """The part of a greeting that no protocol may change."""
+
+    protocol: int = numbers.CLIENT_PROTOCOL  # the highest that the caller speaks
+    oldest: int | None = None  # and the lowest, if it speaks others
     role: str = "client"  # between nodes: replica, gateway, front or watcher
+
+
+class Greeting(Offer, kw_only=True):
+    """The link fills in its release, and the protocols of its role."""
+
+    token: str
+    release: Release = Release("", UNKNOWN_FORMATS)
     node: str = ""  # the caller's node
     index: int = 0  # which of that node's gateways
     to: str = ""  # the node that it means to reach, if it cares
@@ -53,15 +65,38 @@ class Greeting(Struct, kw_only=True):
     reply_bytes: int = limits.LINK_FRAME_BYTES  # the largest frame that the caller takes
 
 
+class Ready(Struct):
+    protocol: int  # the highest that both ends speak
+    release: Release
+
+
+def _protocols(role: str) -> tuple[int, int]:
+    """The lowest and the highest that this release speaks with such a caller."""
+    if role == "client":
+        return numbers.OLDEST_CLIENT_PROTOCOL, numbers.CLIENT_PROTOCOL
+    return numbers.OLDEST_LINK_PROTOCOL, numbers.LINK_PROTOCOL
+
+
+def _agree(offer: Offer) -> int:
+    oldest, ours = _protocols(offer.role)
+    common = min(ours, offer.protocol)
+    if common < max(oldest, offer.oldest or offer.protocol):
+        raise ProtocolError(
+            f"{numbers.INCOMPATIBLE}: this node speaks protocol {ours} and the caller speaks "
+            f"{offer.protocol}; upgrade the older one. This node runs release {RELEASE}"
+        )
+    return common
+
+
 @cache
 def decoder(kind: Any) -> Decoder[Any]:
     return Decoder(kind)
 
 
-def _encode_call(call: Any) -> Raw:
+def _frame_of_call(serial: int, call: Any) -> bytearray:
     """Its arguments are a user's, who may give what MessagePack cannot hold."""
     try:
-        return Raw(encode(call))
+        return frame_of(CALL, (serial, call))
     except UnicodeEncodeError as error:
         raise Invalid(text_fault(error)) from None
     except OverflowError:
@@ -79,6 +114,9 @@ class Handler:
 
     def admit(self, link: "Link") -> None:
         """Check `link.greeting` on a server, raising a TallyhouseError to refuse."""
+
+    def accept(self, link: "Link") -> None:
+        """Likewise `link.peer`, on the end that dials."""
 
     def frame_limit(self, link: "Link") -> int:
         """For a link that it has admitted."""
@@ -98,7 +136,12 @@ class Handler:
 
 
 class Link(asyncio.Protocol):
+    """Each end writes the protocol that they agree on, by leaving out what is newer: see formats/older.py."""
+
     greeting: Greeting
+    peer: Release
+    protocol: int
+    is_older = False  # that protocol is not this end's highest
 
     def __init__(self, handler: Handler, greeting: Greeting | None = None) -> None:
         """The end that dials gives a greeting; the end that listens gets one."""
@@ -110,11 +153,14 @@ class Link(asyncio.Protocol):
         self.ended: asyncio.Future[TallyhouseError] = loop.create_future()
         self._dials = greeting is not None
         if greeting is not None:
-            self.greeting = msgspec.structs.replace(greeting, reply_bytes=handler.frame_bytes)
+            oldest, newest = _protocols(greeting.role)
+            self.greeting = msgspec.structs.replace(
+                greeting, protocol=newest, oldest=oldest, release=OWN_RELEASE, reply_bytes=handler.frame_bytes
+            )
         self._splitter = Splitter(handler.frame_bytes if self._dials else limits.HELLO_BYTES)
         self._timer: asyncio.TimerHandle | None = None
         self._serial = 0
-        self._unsent: list[bytearray] = []
+        self._unsent: list[bytes | bytearray] = []
         self._oversize_bytes = 0  # its largest frame past the usual limit, which the backlog must hold too
         self._asked: dict[int, asyncio.Future[Raw]] = {}
         self._answering: dict[int, asyncio.Task[None]] = {}
@@ -154,7 +200,11 @@ class Link(asyncio.Protocol):
         return self.open and bool(self._splitter.rest)
 
     def send(self, message: Any) -> None:
-        self._write(NOTICE, message)
+        """An older peer does not get a kind of notice, or a field of one, that it does not know."""
+        if not self.is_older:
+            self._write(NOTICE, message)
+        elif since(type(message)) <= self.protocol:
+            self._write(NOTICE, as_of(message, self.protocol, may_drop=True))
 
     def beat(self) -> None:
         self._write(BEAT, None)
@@ -163,14 +213,14 @@ class Link(asyncio.Protocol):
         """The reply, decoded as that type. Raises the peer's error, or Unavailable if the link ends."""
         if not self.open:
             raise Unavailable("the connection is closed")
-        encoded = _encode_call(call)
+        serial = self._serial = self._serial + 1
+        data = _frame_of_call(serial, as_of(call, self.protocol) if self.is_older else call)
         if self.greeting.role == "client":  # or the node would end the link, and every call on it
             what = "the call, with any definition or input,"
-            limits.check_size(what, len(encoded) + SERIAL_BYTES, limits.CALL_BYTES)
-        serial = self._serial = self._serial + 1
+            limits.check_size(what, len(data), limits.CALL_BYTES)
         future = self._asked[serial] = asyncio.get_running_loop().create_future()
         try:
-            self._write(CALL, (serial, encoded))
+            self._write_frame(CALL, data)
             raw = await future
         finally:
             if self._asked.pop(serial, None):
@@ -233,6 +283,19 @@ class Link(asyncio.Protocol):
     def _calls(self) -> Decoder[Any]:
         return decoder(self.handler.calls)
 
+    @cached_property
+    def _coder(self) -> compression.Coder:
+        return compression.Coder()
+
+    @cached_property
+    def _is_local(self) -> bool:
+        return is_local(self._transport)
+
+    @property
+    def _queue_s(self) -> float:
+        """Within one machine nothing queues, but delayed acknowledgements add 15 to 25 ms to the mean."""
+        return 0.0 if self._is_local else self.round_trip_s - self.least_round_trip_s
+
     def _limit_greeting(self) -> None:
         late = Unavailable("the greeting took too long")
         self._timer = asyncio.get_running_loop().call_later(GREET_S, self.close, late)
@@ -251,6 +314,8 @@ class Link(asyncio.Protocol):
             self._greeted(kind, payload)
         elif kind == NOTICE and self.handler.notices:
             self.handler.notice(self, decode(self._notices, payload))
+        elif kind == COMPRESSED_NOTICE and self.handler.notices and self.greeting.role != "client":
+            self.handler.notice(self, decode(self._notices, self._coder.decompress(payload)))
         elif kind == CALL and self.handler.calls:
             serial, raw = decode(_numbered, payload)
             if serial in self._answering or serial in self._unbegun:
@@ -274,12 +339,18 @@ class Link(asyncio.Protocol):
     def _greeted(self, kind: int, payload: bytes) -> None:
         if kind != (READY if self._dials else GREET):
             raise ProtocolError(f"expected a greeting, not frame type {kind}; is this the right port?")
-        if not self._dials:
-            check_protocol(payload, LINK_PROTOCOL)
+        if self._dials:
+            ready: Ready = decode(decoder(Ready), payload)
+            self.protocol, self.peer = ready.protocol, ready.release
+            self.handler.accept(self)
+        else:
+            self.protocol = _agree(decode(decoder(Offer), payload))
             self.greeting = decode(decoder(Greeting), payload)
+            self.peer = self.greeting.release
             self.handler.admit(self)
             self._splitter.limit = self.handler.frame_limit(self)
-            self._transport.write(frame(READY))
+            self._transport.write(frame(READY, encode(Ready(self.protocol, OWN_RELEASE))))
+        self.is_older = self.protocol < _protocols(self.greeting.role)[1]
         self.open = True
         self._settle()
         self.handler.opened(self)
@@ -315,7 +386,10 @@ class Link(asyncio.Protocol):
             if len(self._answering) > CALLS:
                 kind = Unavailable if getattr(call, "resent", False) else Overloaded  # it may have been taken
                 raise kind(f"over {CALLS:,} calls at once on one connection")
-            self._write(REPLY, (serial, await self.handler.answer(self, call)))
+            reply = await self.handler.answer(self, call)
+            if self.is_older:
+                reply = as_of(reply, self.protocol, may_drop=True)
+            self._write(REPLY, (serial, reply))
         except TallyhouseError as error:
             self._write(FAIL, (serial, type(error).__name__, str(error)))
         except Exception:
@@ -325,16 +399,19 @@ class Link(asyncio.Protocol):
             self._answering.pop(serial, None)
 
     def _write(self, kind: int, message: Any) -> None:
+        if self.open:
+            self._write_frame(kind, frame_of(kind, message))
+
+    def _write_frame(self, kind: int, data: bytearray) -> None:
         if not self.open or self._transport.is_closing():
             return
         if self.backlog > BACKLOG_BYTES + self._oversize_bytes:
             asyncio.get_running_loop().call_soon(self.close, Unavailable("cut off for not reading"))
         else:
             self.sent = monotonic()
-            data = frame_of(kind, message)
             if kind == REPLY:  # or the caller would end the link, and every call on it
                 limits.check_size("the reply", len(data), self.greeting.reply_bytes)
-            self._unsent.append(data)
+            self._unsent.append(self._compressed(data) if kind == NOTICE else data)
             if (size := len(data)) > limits.LINK_FRAME_BYTES:
                 self._oversize_bytes = max(self._oversize_bytes, size)
             if kind == NOTICE or size > GATHER_BYTES:
@@ -342,11 +419,25 @@ class Link(asyncio.Protocol):
             elif len(self._unsent) == 1:
                 asyncio.get_running_loop().call_soon(self.flush)
 
+    def _compressed(self, notice: bytearray) -> bytes | bytearray:
+        if (
+            compression.LEAST_BYTES <= len(notice) <= compression.MOST_BYTES
+            and self.greeting.role != "client"
+            and self._queue_s >= compression.QUEUE_S
+            and (packed := self._coder.compress(memoryview(notice)[HEADER.size :]))
+        ):
+            return frame(COMPRESSED_NOTICE, packed)
+        return notice
+
     def flush(self) -> None:
         """The calls and replies of one turn of the loop share a write, and so wake the peer once."""
         frames, self._unsent = self._unsent, []
-        if frames and not self._transport.is_closing():
-            self._transport.write(frames[0] if len(frames) == 1 else b"".join(frames))
+        if not frames or self._transport.is_closing():
+            return
+        if len(frames) > 1 and len(frames[-1]) >= LARGE_BYTES:  # a second write costs less than its copy
+            self._transport.write(b"".join(frames[:-1]))
+            del frames[:-1]
+        self._transport.write(frames[0] if len(frames) == 1 else b"".join(frames))
 
     def _settle(self) -> None:
         if self._timer:
@@ -360,7 +451,7 @@ class Link(asyncio.Protocol):
         was_open, self.open = self.open, False
         self.ended.set_result(error)
         self._settle()
-        self._splitter.rest = bytearray()
+        self._splitter.clear()
         self._unbegun.clear()
         for task in self._answering.values():
             task.cancel()

@@ -55,7 +55,10 @@ def _shared_lookup(host: str) -> Future[list[str]]:
     if lookup is None or lookup.done():
         lookup = _lookups[host] = Future()
         lookup.set_running_or_notify_cancel()  # so that one who gives up cannot cancel it
-        threading.Thread(target=_run_lookup, args=(host, lookup), daemon=True).start()
+        try:
+            threading.Thread(target=_run_lookup, args=(host, lookup), daemon=True).start()
+        except RuntimeError as error:  # the container allows no more threads
+            lookup.set_exception(socket.gaierror(socket.EAI_AGAIN, f"cannot look up {host}: {error}"))
     return lookup
 
 

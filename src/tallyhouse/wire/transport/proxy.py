@@ -21,6 +21,11 @@ class Proxy(NamedTuple):
     port: int
     login: str = ""  # USER:PASSWORD
 
+    @property
+    def headers(self) -> dict[str, str]:
+        login = base64.b64encode(self.login.encode()).decode()
+        return {"Proxy-Authorization": f"Basic {login}"} if login else {}
+
     async def tunnel(self, sock: socket.socket, host: str, port: int) -> None:
         """On a socket that is connected to the proxy. It is closed if this fails."""
         try:
@@ -43,8 +48,7 @@ class Proxy(NamedTuple):
         """A node says nothing first, so none of its bytes are read."""
         loop, target = asyncio.get_running_loop(), f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         lines = [f"CONNECT {target} HTTP/1.1", f"Host: {target}"]
-        if self.login:
-            lines.append(f"Proxy-Authorization: Basic {base64.b64encode(self.login.encode()).decode()}")
+        lines += map(": ".join, self.headers.items())
         await loop.sock_sendall(sock, "\r\n".join([*lines, "", ""]).encode())
         reply, status = b"", "1"
         while status.startswith("1"):  # an interim reply

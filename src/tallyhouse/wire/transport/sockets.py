@@ -28,7 +28,8 @@ from tallyhouse.wire.transport.encryption import HANDSHAKE_READ_BYTES, Encryptio
 
 ACCEPTS = 768  # in one poll. Two polls' worth await their greetings, and must fit in limits.STRANGERS.
 QUEUE = 4096  # connections that are accepted, and wait for their handshakes to begin
-# Of TLS handshakes in one poll, so that a crowd delays no round: half the time since the last, within these.
+# Of TLS handshakes after each read, even for an owner with no time to spare: half the time since the
+# last, within these.
 HANDSHAKE_BUDGET_S = 0.003, 0.015
 HANDSHAKE_S = 5.0
 QUEUED_S = 0.6  # well within a worker's least patience
@@ -89,6 +90,13 @@ class Backlog:
             self.waiting.appendleft(first[WRITE_BYTES:])
         return bytes(first[:WRITE_BYTES])
 
+    def drop(self, sent: int) -> None:
+        """From `ready`, or if that is empty, from the first that waits."""
+        if self.ready:
+            del self.ready[:sent]
+        elif rest := self.waiting.popleft()[sent:]:
+            self.waiting.appendleft(rest)
+
 
 class Sockets:
     def __init__(
@@ -112,6 +120,8 @@ class Sockets:
         self._open: dict[int, socket.socket] = {}
         self._newcomers: deque[tuple[socket.socket, float]] = deque()  # each came no sooner than that
         self._shaking: dict[int, Handshake] = {}
+        self._stirred: deque[int] = deque()  # those whose callers had sent more, by the last read
+        self._handshake_budget_s = 0.0
         self._backlogs: dict[int, Backlog] = {}
         self._encryption = Encryption(numbers.limit) if tls() else None
         self._write_budget = WRITE_BUDGET_BYTES
@@ -129,6 +139,11 @@ class Sockets:
     @property
     def busy(self) -> bool:
         return bool(self._backlogs or self._newcomers)
+
+    @property
+    def has_handshakes(self) -> bool:
+        """Whether `shake_hands` has work."""
+        return bool(self._stirred or (self._newcomers and len(self._shaking) < HANDSHAKES))
 
     @property
     def backlogged(self) -> list[int]:
@@ -161,7 +176,25 @@ class Sockets:
             self._bell.modify(self._epoll, _ONCE)
 
     def poll(self, now: float) -> Spans:
-        """One read from every connection that has something."""
+        """For an owner that has nothing more urgent to do between these two."""
+        reads = self.read(now)
+        self.shake_hands()
+        return reads
+
+    def shake_hands(self, until: float | None = None) -> None:
+        """Those that have begun go first, then relays, each of which stands for many workers.
+
+        Call it once after each read with no time, and then as often as there is some to spare.
+        """
+        ends = monotonic() + self._handshake_budget_s if until is None else until
+        while self._stirred and monotonic() < ends:
+            if (connection := self._stirred.popleft()) in self._shaking:
+                self._shake(connection, self._polled)
+        if self._newcomers:
+            self._begin(self._polled, ends)
+
+    def read(self, now: float) -> Spans:
+        """One read from every connection that has something. New ones with TLS await `shake_hands`."""
         most = len(self._open) + len(self._shaking) + 1
         table, data, ready = _bulk.read_ready(self._epoll.fileno(), most, self._modes)
         reads, self._write_budget = Spans(table, data), WRITE_BUDGET_BYTES
@@ -271,39 +304,38 @@ class Sockets:
     def _drain(self, connection: int) -> None:
         backlog = self._backlogs[connection]
         while backlog.size and self._write_budget > 0:
-            if not backlog.ready:
+            if not backlog.ready and self._encryption:
                 piece = backlog.next_piece()
                 backlog.ready += self._for_the_wire(Spans.of([(connection, piece)])).data
                 self._count(backlog, len(backlog.ready) - len(piece))
+            data = backlog.ready or backlog.waiting[0][: self._write_budget]
+            size = len(data)
             try:
-                sent = self._open[connection].send(backlog.ready)
+                sent = self._open[connection].send(data)
             except BlockingIOError:
                 return
             except OSError:
                 return  # the next poll finds it closed, and its owner can tell that this was not sent
-            del backlog.ready[:sent]
+            backlog.drop(sent)
             self._count(backlog, -sent)
             self._write_budget -= sent
-            if backlog.ready:
+            if sent < size:
                 return
         if not backlog.size:
             del self._backlogs[connection]
             self._modes[connection] = _bulk.DIRECT
 
     def _admit(self, ready: list[int], now: float) -> None:
-        """Handshakes that have begun go first, then relays, each of which stands for many workers."""
         least_s, most_s = HANDSHAKE_BUDGET_S
-        ends = monotonic() + min(max(least_s, (now - self._polled) / 2), most_s)
+        self._handshake_budget_s = min(max(least_s, (now - self._polled) / 2), most_s)
         self._polled = now
-        for connection in ready:
-            if handshake := self._shaking.get(connection):
-                handshake.stirred = now
-                if monotonic() < ends:
-                    self._shake(connection, now)
+        self._stirred = deque(connection for connection in ready if connection in self._shaking)
+        for connection in self._stirred:
+            self._shaking[connection].stirred = now
         if LISTENER not in ready or self._accept(now):
             self._emptied = now
-        if self._newcomers:
-            self._begin(now, ends)
+        if self._newcomers and not self._encryption:
+            self._begin(now, math.inf)
         while self._shaking:
             connection, oldest = next(iter(self._shaking.items()))
             if now - oldest.began <= HANDSHAKE_S:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tallyhouse import limits
-from tallyhouse.wire.frames import Splitter
+from tallyhouse.wire.frames import HEADER, Splitter
 
 _NO_BYTES = Splitter(0)
 
@@ -49,15 +49,20 @@ class Streams:
         self._room_bytes += self._partial.pop(connection, 0)
         self.between_frames[connection] = False
 
+    def unfinished_bytes(self, connection: int) -> int:
+        """The size of the frame that it is in the middle of, as its header gives it. Otherwise 0."""
+        rest = self._splitters[connection].rest
+        return int(HEADER.unpack_from(rest)[0]) if len(rest) >= HEADER.size else 0
+
     def split(self, connection: int, data: bytes) -> list[tuple[int, int, bytes]]:
         """The frames that these bytes make whole. A closed connection has none."""
         if (splitter := self._splitters.get(connection)) is None:
             return []
         frames = splitter.feed(data)
         self.between_frames[connection] = not splitter.rest and connection in self._trusted
-        self._room_bytes += self._partial.get(connection, 0) - len(splitter.rest)
+        self._room_bytes += self._partial.get(connection, 0) - splitter.held_bytes
         if frames:
             self._partial.pop(connection, None)
         if splitter.rest:
-            self._partial[connection] = len(splitter.rest)
+            self._partial[connection] = splitter.held_bytes
         return frames

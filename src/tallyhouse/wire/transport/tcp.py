@@ -1,25 +1,28 @@
 """What the kernel knows of a TCP connection."""
 
 import asyncio
+import ipaddress
 import socket
 import struct
 from typing import NamedTuple
 
-ESTABLISHED = 1  # the state in which neither end has closed
-
-_TCP_INFO = struct.Struct("BxB65xI56xQ12xI")
+_TCP_INFO = struct.Struct("2xB65xI76xI")
 
 
 class TcpInfo(NamedTuple):
-    state: int = ESTABLISHED
     resends: int = 0  # of the same bytes in a row, each after twice the wait. A full window causes none.
     round_trip_us: int = 0  # a running mean, which includes the peer's delay of acknowledgements
-    bytes_received: int = 0
     least_round_trip_us: int = 0
 
 
 def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
     return TcpInfo() if transport.is_closing() else info_of(transport.get_extra_info("socket"))
+
+
+def is_local(transport: asyncio.BaseTransport) -> bool:
+    """Whether its peer is on this machine, or has gone."""
+    peer, own = transport.get_extra_info("peername"), transport.get_extra_info("sockname")
+    return not (peer and own) or peer[0] == own[0] or ipaddress.ip_address(peer[0]).is_loopback
 
 
 def info_of(sock: socket.socket) -> TcpInfo:

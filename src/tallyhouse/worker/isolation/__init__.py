@@ -1,7 +1,5 @@
-"""Python handlers that run in processes of their own, which inherit nothing from the worker's program.
+"""Python handlers that run in processes of their own. Each runs the program again, and copies nothing.
 
-`program` is the worker's side and `main` the process's, and they speak by `messages`. What a process needs is
-sent to it as a `parcel`: the handler (`pickling`), the `variables` of its modules, and the `changes`
-to libraries, which a `rehearsal` of their imports shows. The process then holds what it has loaded against
-the worker's `description` of the program, and mends or refuses what differs (`likeness`).
+`origin` says how the program began, and `boot` begins it so again, under the guard of `tallyhouse.rerun`.
+`program` is the worker's side and `main` the process's, and they speak by `messages`.
 """

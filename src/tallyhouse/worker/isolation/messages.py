@@ -1,13 +1,16 @@
-"""What a worker and an isolated process say to each other. Each message is msgpack, after its length."""
+"""What a worker and an isolated process say to each other. Each message is msgpack, after its length.
+
+Only the worker's first, a `rerun.Plan`, and a process's refusal are not, since `boot` has no msgspec.
+"""
 
 import msgspec
 from msgspec import Struct
 
+from tallyhouse.rerun import LENGTH_BYTES, Label
 from tallyhouse.wire.worker import Offer
+from tallyhouse.worker.confirmations import Answer
 from tallyhouse.worker.results import Result
 from tallyhouse.worker.task import TaskNote
-
-LENGTH_BYTES = 4
 
 
 class Run(Struct, tag=True, array_like=True):
@@ -16,6 +19,14 @@ class Run(Struct, tag=True, array_like=True):
     starts: float
     secrets: str  # as JSON: those that the process has yet to learn
     state: bytes | None  # that the task saved in an earlier run on this worker
+    reseeds: bool  # another process has drawn from the streams that set-up seeded
+    credentials: bytes
+    has_store: bool
+
+
+class Confirmed(Struct, tag=True, array_like=True):
+    number: int  # of a `TaskNote`
+    answer: Answer
 
 
 class Leave(Struct, tag=True, array_like=True):
@@ -23,9 +34,7 @@ class Leave(Struct, tag=True, array_like=True):
 
 
 class Loaded(Struct, tag=True, array_like=True):
-    """A process's first message."""
-
-    error: str = ""
+    label: Label  # of the handler that it has taken for its own
 
 
 class KeepsArchive(Struct, tag=True, array_like=True):
@@ -37,10 +46,13 @@ class Done(Struct, tag=True, array_like=True):
     resident_bytes: int
 
 
-decode_request = msgspec.msgpack.Decoder(Run | Leave).decode
+decode_request = msgspec.msgpack.Decoder(Run | Confirmed | Leave).decode
 decode_reply = msgspec.msgpack.Decoder(Loaded | KeepsArchive | Done | TaskNote).decode
 
 
 def encode(message: Struct) -> bytes:
-    body = msgspec.msgpack.encode(message)
+    return framed(msgspec.msgpack.encode(message))
+
+
+def framed(body: bytes) -> bytes:
     return len(body).to_bytes(LENGTH_BYTES, "little") + body

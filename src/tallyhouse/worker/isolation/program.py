@@ -1,23 +1,24 @@
 """A Python handler as a program for child processes: the worker's side."""
 
 import json
+import marshal
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
 from tallyhouse.errors import Invalid
+from tallyhouse.rerun import LENGTH_BYTES, REFUSAL
 from tallyhouse.worker import redaction
-from tallyhouse.worker.calls import Handler
-from tallyhouse.worker.children import LAST_WORDS_S, Note
-from tallyhouse.worker.hooks import StartHooks
-from tallyhouse.worker.isolation import logs, messages
-from tallyhouse.worker.isolation.main import Process
-from tallyhouse.worker.isolation.messages import Done, KeepsArchive, Leave, Loaded, Run
-from tallyhouse.worker.isolation.parcel import Parcel
+from tallyhouse.worker.children import LAST_WORDS_S, Note, Unfit
+from tallyhouse.worker.confirmations import Answer
+from tallyhouse.worker.isolation import kept_files, labels, messages, origin
+from tallyhouse.worker.isolation.messages import Confirmed, Done, KeepsArchive, Leave, Loaded, Run
+from tallyhouse.worker.launcher import Main
 from tallyhouse.worker.results import Result, redacted_again
 from tallyhouse.worker.task import Task, TaskNote
 
 _LEAST_WAIT_S = 0.2  # in which an idle pool ends
+_LOADING_S = 600.0  # beyond thrice the worker's own set-up, after which a process is taken to hang
 
 
 @dataclass(frozen=True)
@@ -36,51 +37,29 @@ class Lifetime:
                 raise Invalid(f"{name} must be a whole number of {unit}, from 1, not {value!r}")
 
 
-async def prepare(
-    name: str, handler: Handler, hooks: StartHooks, lifetime: Lifetime, slots: int, warn: Callable[..., None]
-) -> "Isolated":
-    name, parcel = f"the isolated handler {name!r}", Parcel()
-    try:
-        doubts = await parcel.pack(handler, hooks, processes=slots + 1)
-    except Invalid as error:
-        raise Invalid(f"{name} cannot start: {error}") from None
-    if doubts:
-        said = (
-            "the processes of %s may get nothing from %s. If they need that, do it in a hook with "
-            "@worker.on_start(per_process=True)"
-        )
-        warn(said, name, ", or from ".join(doubts))
-    return Isolated(name, parcel, lifetime, warn)
-
-
 class Isolated:
     is_loaded_ahead = True
-    loading_s = 600.0
 
-    def __init__(self, name: str, parcel: Parcel, lifetime: Lifetime, warn: Callable[..., None]) -> None:
-        self.name, self._lifetime, self._warn = name, lifetime, warn
-        secrets = redaction.known_since(0)
-        self._known_at_start = len(secrets)
-        self._logs = logs.Listener()
-        self._main: Process | None = Process(parcel, self._logs.setup, secrets)
+    def __init__(self, position: int, lifetime: Lifetime, warn: Callable[..., None]) -> None:
+        self.name = f"the isolated handler {labels.registered[position][0]!r}"
+        self.plan = origin.plan()._replace(position=position)
+        self.main: Main = origin.Origin()
+        self.logs = kept_files.shared_list()
+        self.loading_s = _LOADING_S + 3 * origin.set_up_s()
+        self.first: Messages | None = None  # with the process that was given the first task
+        self._lifetime, self._warn = lifetime, warn
         self._has_warned = False
-        self.logs = self._logs.theirs.fileno()
-
-    def take_main(self) -> Process:
-        assert self._main
-        main, self._main = self._main, None
-        return main
 
     def converse(self) -> "Messages":
-        return Messages(self._known_at_start, self._is_spent)
+        return Messages(self)
 
     def allow(self, wait_s: float) -> float:
         return max(wait_s, LAST_WORDS_S)
 
     def close(self, wait_s: float) -> None:
-        self._logs.close(wait_s)
+        """Its processes write to the worker's own output."""
 
-    def _is_spent(self, tasks: int, resident_bytes: int) -> bool:
+    def is_spent(self, tasks: int, resident_bytes: int) -> bool:
         is_too_large = resident_bytes > (self._lifetime.max_memory or inf)
         if is_too_large and tasks == 1 and not self._has_warned:
             self._has_warned = True
@@ -97,31 +76,43 @@ class Messages:
     goes_on = True
     is_costly = False
 
-    def __init__(self, known_at_start: int, is_spent: Callable[[int, int], bool]) -> None:
-        self._known = known_at_start  # how many spellings of secrets the process has
+    def __init__(self, program: Isolated) -> None:
+        self._program = program
+        self._known = 0  # how many spellings of secrets the process has
         self._sent = 0  # with the last request, which may be taken back
         self._tasks = 0
-        self._is_spent = is_spent
         self.is_spent = self.keeps_archive = False
         self.notes: list[TaskNote] = []
+
+    def greeting(self) -> bytes:
+        return messages.framed(marshal.dumps(tuple(self._program.plan._replace(labels=labels.registered))))
 
     def request(self, task: Task) -> bytes:
         secrets = redaction.known_since(self._known)
         self._sent = len(secrets)
-        return messages.encode(Run(task.ticket, task.offer, task.starts, json.dumps(secrets), task.state))
+        self._program.first = self._program.first or self
+        reseeds = not self._tasks and self._program.first is not self
+        store = task.host.credentials, task.host.has_store
+        run = Run(task.ticket, task.offer, task.starts, json.dumps(secrets), task.state, reseeds, *store)
+        return messages.encode(run)
+
+    def confirmed(self, number: int, answer: Answer) -> bytes:
+        return messages.encode(Confirmed(number, answer))
 
     def farewell(self, wait_s: float) -> bytes:
         return messages.encode(Leave(max(wait_s - LAST_WORDS_S, _LEAST_WAIT_S)))
 
     def take(self, output: bytearray, has_ended: bool = False) -> bytes:
-        end = messages.LENGTH_BYTES + int.from_bytes(output[: messages.LENGTH_BYTES], "little")
+        end = LENGTH_BYTES + int.from_bytes(output[:LENGTH_BYTES], "little")
         if len(output) < end:
             return b""
-        message = bytes(output[messages.LENGTH_BYTES : end])
+        message = bytes(output[LENGTH_BYTES:end])
         del output[:end]
         return message
 
     def hear(self, message: bytes) -> Result | Note | None:
+        if message.startswith(REFUSAL):
+            raise Unfit(redaction.redact(message.removeprefix(REFUSAL).decode()))
         reply: Loaded | KeepsArchive | Done | TaskNote = messages.decode_reply(message)
         if isinstance(reply, TaskNote):
             self.notes.append(reply)
@@ -130,10 +121,10 @@ class Messages:
             self.keeps_archive = True
             return None
         if isinstance(reply, Loaded):
-            if reply.error:
-                raise ValueError(reply.error)
+            if objection := labels.objection(reply.label, self._program.plan.position):
+                raise Unfit(objection)
             return Note.LOADED
         self._known += self._sent
         self._tasks += 1
-        self.is_spent = self._is_spent(self._tasks, reply.resident_bytes)
+        self.is_spent = self._program.is_spent(self._tasks, reply.resident_bytes)
         return redacted_again(reply.result)  # a secret may have been added during the task

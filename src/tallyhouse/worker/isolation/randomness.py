@@ -1,5 +1,6 @@
-"""Gives a process random streams of its own. Copies of one generator, or of one seed, would draw alike."""
+"""Gives a process random streams of its own. Those whose set-up used one seed would draw alike."""
 
+import gc
 import random
 import secrets
 import sys
@@ -10,6 +11,7 @@ from tallyhouse.worker.process import libc
 
 
 def reseed() -> None:
+    gc.unfreeze()  # or else the searches would miss what the program has frozen
     random.seed()
     for plain in instances(random.Random):
         random.Random.seed(plain)  # a subclass may want arguments

@@ -13,6 +13,7 @@ from tallyhouse.replica import anchor
 from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading.closing import verdicts
 from tallyhouse.rounds.leading.leader import Leader
+from tallyhouse.rounds.leading.starting.versions import Versions
 from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.replicated import _sheet, records, sheets, snapshot
 from tallyhouse.rounds.shard import Shard
@@ -20,7 +21,7 @@ from tallyhouse.storage.store import Store
 from tallyhouse.wire.cursor import Cursor
 from tallyhouse.wire.mesh import RESULT, job_of
 from tests.sim.system.planted.bug import bug
-from tests.sim.system.planted.stories import BRISK, CANCELS, PANEL, second_seats
+from tests.sim.system.planted.stories import BACKLOGS, BRISK, CANCELS, PANEL, SAMPLES, second_seats
 
 
 @bug(Leader, "propose", BRISK.but("isolate", flaws=(0,), workers=(24,)), "promise 1")
@@ -73,7 +74,7 @@ def old_resend_is_not_looked_up(recall, number, *rest):
 @bug(
     leading.leader,
     "decide",
-    PANEL.but("worker_moves", "sent_away", fanout_shares=(1.5,)).under(second_seats),
+    PANEL.but("worker_moves", "kill_gateway", fanout_shares=(1.5,), floors=(1.0,)).under(second_seats),
     "counts twice",
 )
 def worker_counts_twice(decide, state, reports, *more):
@@ -87,6 +88,11 @@ def worker_counts_twice(decide, state, reports, *more):
         image = sheets.image_of(state.sheets[key])
         forgetful.sheets[key] = sheets.new_sheet(state.rounds[key], image, cells.tobytes())
     return decide(forgetful, reports, *more)
+
+
+@bug(_sheet, "RoundResults", SAMPLES.under(second_seats), "counts over")
+def worker_counts_for_a_seat_too_many(new, contents, sealed, times, rules):
+    return new(contents, sealed, times, (*rules[:-1], rules[-1] + 1))
 
 
 @bug(
@@ -128,7 +134,13 @@ def silent_workers_stay_live(judge, detector, connected, live, now):
 
 @bug(Leader, "_must_wait", BRISK.but(periods_s=(None,), fanout_shares=(1.5,)), "waited for no busy slot")
 def inputs_wait_for_absent_workers(must_wait, leader, spec, clock):
-    return must_wait(leader, spec, clock) or (clock < 7 and leader.fleet.eligible(spec) < spec.fanout)
+    live = max(leader.fleet.live_by_version(spec).values(), default=0)
+    return must_wait(leader, spec, clock) or (clock < 7 and live < spec.fanout)
+
+
+@bug(Versions, "holds", BACKLOGS, "a backlog was used up")
+def backlogs_start_without_workers(holds, versions, job):
+    return False
 
 
 @bug(anchor.Anchor, "__init__", PANEL.but("wrong_clock"), "early")

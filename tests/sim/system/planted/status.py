@@ -23,6 +23,7 @@ from tallyhouse.rounds.leading.presence.splits import Splits
 from tallyhouse.rounds.leading.presence.succession import Succession
 from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.leading.seating.offers import Offers
+from tallyhouse.rounds.leading.seating.panel_offers import PanelOffers
 from tallyhouse.rounds.leading.seating.roll_call import RollCall
 from tallyhouse.rounds.leading.seating.seat_table import SeatTable
 from tallyhouse.rounds.leading.seating.waits import Waits
@@ -38,6 +39,8 @@ from tests.sim.system.planted.stories import (
     PANEL,
     QUEUE,
     RELAYED,
+    ROLLING,
+    SAMPLES,
     SPLIT,
     UNLIKE,
     no_candidates,
@@ -60,8 +63,8 @@ def a_silent_worker_is_not_awaited(hear, table, session, report, clock, witness)
 
 
 @bug(SeatTable, "__init__", PANEL.but("machines_die", deadlines_s=(10.0,), patiences_s=(8.0,)), HELD)
-def a_long_patience_is_cut_to_a_grace(init, table, fanout, attempts, patience):
-    init(table, fanout, attempts, min(patience, 3.0))
+def a_long_patience_is_cut_to_a_grace(init, table, fanout, attempts, patience, deadline):
+    init(table, fanout, attempts, min(patience, 3.0), deadline)
 
 
 @bug(Waits, "await_closed", PANEL.but("worker_moves"), HELD)
@@ -75,8 +78,8 @@ def moving_workers_are_silent(close, leases, connection, cause, *more):
 
 
 @bug(OpenRounds, "lose", PANEL.but("kill_gateway"), HELD)
-def no_patience_after_a_lost_gateway(lose, rounds, session, lost_at):
-    lose(rounds, session, -math.inf)
+def no_patience_after_a_lost_gateway(lose, rounds, session, lost_at, outlook):
+    lose(rounds, session, -math.inf, outlook)
 
 
 @bug(Leases, "note_lag", RELAYED.but("relay_freeze", patiences_s=(1.0,)), WAITING)
@@ -104,6 +107,11 @@ def takeover_does_not_wait(evidence, table, outlook):
 @bug(Waits, "share", LONE_SEAT.but("stand_in_dies", patiences_s=(20.0,), attempts=(2,), relays=(3,)), HELD)
 def a_seats_second_worker_ends_the_wait_for_its_first(*_):
     pass
+
+
+@bug(PanelOffers, "_fillable_by_trades", ROLLING, "the seats that workers could have traded")
+def a_panel_trusts_its_choice_of_workers(*_):
+    return 0
 
 
 # Patience is counted only while the cluster can hear.
@@ -212,7 +220,7 @@ def no_seat_waits_for_a_lost_gateways_workers(*_):
 )
 def a_task_that_was_never_acknowledged_is_not_dealt_again(hear, table, *arguments):
     news = hear(table, *arguments)
-    table._unacknowledged, table.attempts.unacknowledged = 0, {}
+    table._unacknowledged = table.attempts.unacknowledged.seats = 0
     return news
 
 
@@ -320,8 +328,8 @@ def a_drain_uses_an_attempt(hear, attempts, progress):
 @bug(
     SeatTable, "__init__", BRISK.but(attempts=(1,), floors=(1.0,), fanout_shares=(0.5,)), "too many attempts"
 )
-def attempts_have_no_limit(init, table, fanout, attempts, patience):
-    init(table, fanout, 100, patience)
+def attempts_have_no_limit(init, table, fanout, attempts, patience, deadline):
+    init(table, fanout, 100, patience, deadline)
 
 
 @bug(JobSpec, "quorum_count", BRISK.but("worker_deaths", floors=(1.0,)), "its floor")
@@ -342,3 +350,9 @@ def votes_close_while_they_could_turn(*_):
 @bug(roster, "meets", BRISK.but(versions=(("1", "2"),)), "mixed versions")
 def versions_are_mixed(meets, worker, need):
     return meets(worker, need.at(ANY_VERSION))
+
+
+@bug(Offers, "_candidates", SAMPLES.but("duplicates", slots=(1,), deadlines_s=(2.0,)), "promise 4")
+def full_workers_are_candidates(_, offers, open_round, session):
+    """It takes every worker that may have several seats to have room for another."""
+    return session.offers(open_round.need).seats

@@ -1,12 +1,13 @@
 """The stories in which planted bugs show. All have three nodes, one shard, steady clocks and one job."""
 
+from contextlib import contextmanager
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from tallyhouse.rounds.leading.seating import returners
 from tallyhouse.rounds.leading.seating.offers import Offers
-from tallyhouse.worker import dialer
+from tallyhouse.worker import dialer, receipts
 from tests.sim.system.planted.bug import Story
 from tests.sim.system.workloads import AIMED, WORKLOADS, Workload
 
@@ -33,9 +34,14 @@ def slow_dials():
     return patch.object(dialer.Dialer, "failed", dawdle)
 
 
+@contextmanager
 def second_seats():
-    """As when thousands have moved since: a worker's new gateway is not told that it has answered."""
-    return patch.object(returners, "KEPT_REPORTS", 0)
+    """As when thousands have moved since: a worker's new gateway is not told that it has answered.
+
+    The workers keep no receipts, as the protocol allows, and so run the second seat.
+    """
+    with patch.object(returners, "KEPT_REPORTS", 0), patch.object(receipts, "KEPT", 0):
+        yield
 
 
 def no_candidates():
@@ -50,12 +56,30 @@ BRISK = Story(
     ),
     (NO_FAULT,),
 )
+# No job has its floor of workers for long.
+BACKLOGS = Story(
+    WORKLOADS["backlogs"]._replace(**PLAIN)._replace(fanout_shares=(1.5,), floors=(1.0,)), (NO_FAULT,)
+)
 # Each round needs every worker, and all but one soon answer. The faults are aimed at that one.
 PANEL = Story(
     AIMED._replace(**PLAIN)._replace(
         workers=(6,), slots=(32,), deadlines_s=(6.0,), periods_s=(1.0,), kinds=("sum",)
     ),
     (NO_FAULT,),
+)
+# A worker with two tags must sit for the first one's floor, until the worker with only that is replaced.
+ROLLING = Story(WORKLOADS["rolling"]._replace(**PLAIN), ("rolling_drain",)).but(
+    workers=(4,),
+    tags_in_turn=(("x",), *[("x", "y")] * 3),
+    panels=({"x": 2, "y": 3},),
+    floors=(0.6,),
+    slots=(8,),
+    periods_s=(0.5,),
+    fault_gaps_s=(2.0,),
+)
+# Two workers may each take two seats, and many rounds have more than that.
+SAMPLES = PANEL.but(
+    "worker_moves", "kill_gateway", workers=(2,), seats_each=(2,), fanout_shares=(2.5,), floors=(1.0,)
 )
 RELAYED = PANEL.but(relays=(3,))
 # It is busy with one job, so its seat in the other waits for it.

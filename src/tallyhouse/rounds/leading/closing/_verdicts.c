@@ -26,6 +26,8 @@ typedef struct {
     Blob blob;
     uint32_t *outcome; /* in the reply to its gateway */
     bool is_new;       /* not decided by an earlier entry, and ours to decide */
+    uint16_t counted;  /* of its worker's first item, in `check_places`: that worker's receipts, */
+    uint32_t seen;     /* and its items so far */
 } Item;
 
 typedef struct {
@@ -64,6 +66,23 @@ static uint32_t judge(const Batch *batch, const RoundResults *sheet, const Item 
     return fault;
 }
 
+static const char *const OVERSIZE_TEXTS[] = { /* as in wire/worker.py */
+    "TooLarge: the result is ",
+    "TypeError: cannot encode a value that is circular or nested ",
+    "TypeError: cannot encode an integer of ",
+    "the handler's process failed: it wrote a line over the limit of ",
+};
+
+/* A result that its worker could not send for its size is refused as if it had come. */
+static uint32_t fault_of_error(Blob text) {
+    for (size_t at = 0; at < sizeof OVERSIZE_TEXTS / sizeof *OVERSIZE_TEXTS; at++) {
+        size_t size = strlen(OVERSIZE_TEXTS[at]);
+        if (text.size >= size && !memcmp(text.data, OVERSIZE_TEXTS[at], size))
+            return TOO_LARGE;
+    }
+    return HANDLER_ERROR;
+}
+
 /* Why the value fails its seat, or 0. */
 static uint32_t fault_of(const Batch *batch, const RoundResults *sheet, const Item *item, Good *good) {
     const Result *result = item->result;
@@ -72,12 +91,15 @@ static uint32_t fault_of(const Batch *batch, const RoundResults *sheet, const It
         double number = result->kind == KIND_INT ? (double)word.whole : word.real;
         if ((number >= sheet->low && number <= sheet->high) || sheet->high == INFINITY)
             return 0;
+        for (size_t at = 0; at < Py_ARRAY_LENGTH(sheet->rounded); at++)
+            if (number == sheet->rounded[at])
+                return 0;
         return isnan(sheet->low) ? WRONG_TYPE : isfinite(number) ? OUT_OF_RANGE : NOT_FINITE;
     }
     if (!item->blob.data)
         return MALFORMED;
     if (result->kind != KIND_BLOB)
-        return result->kind == KIND_ERROR ? HANDLER_ERROR : ABSTAINED;
+        return result->kind == KIND_ERROR ? fault_of_error(item->blob) : ABSTAINED;
     return judge(batch, sheet, item, good);
 }
 
@@ -146,6 +168,26 @@ static bool may_have_counted(RoundResults *sheet, const Item *items, size_t coun
     return false;
 }
 
+/* The rest of `check_workers`, where a worker may count several times. `table` is empty. */
+static void check_places(const RoundResults *sheet, Item **table, int bits, Item *items, size_t count) {
+    for (Item *item = items + count; item-- > items;)
+        if (would_count(item))
+            *place_of(table, bits, item->result->worker) = item;
+    for (const SeatOutcome *cell = cells_of(sheet); cell < cells_of(sheet) + sheet->fanout; cell++) {
+        Item *first = is_receipt(cell->outcome) ? *place_of(table, bits, cell->worker) : NULL;
+        if (first)
+            first->counted++;
+    }
+    for (Item *item = items; item < items + count; item++) {
+        if (!would_count(item))
+            continue;
+        Item *first = *place_of(table, bits, item->result->worker);
+        if (first->counted + first->seen >= sheet->seats_each)
+            *item->outcome = first->seen ? AGAIN : SECOND_SEAT;
+        first->seen++;
+    }
+}
+
 /* A worker counts once for an origin, however many of its seats it was offered. If every seat must be looked at,
  * `may_be_here` lets nearly all be passed over by a branch that the processor predicts. */
 static void check_workers(RoundResults *sheet, Item *items, size_t count) {
@@ -155,6 +197,11 @@ static void check_workers(RoundResults *sheet, Item *items, size_t count) {
     Item **table = PyMem_Calloc((size_t)1 << bits, sizeof(Item *));
     if (!table) {
         PyErr_NoMemory();
+        return;
+    }
+    if (sheet->seats_each > 1) {
+        check_places(sheet, table, bits, items, count);
+        PyMem_Free(table);
         return;
     }
     bool any = false;

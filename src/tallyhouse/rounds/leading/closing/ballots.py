@@ -39,7 +39,8 @@ class Ballots:
         new = allowance.advance(job, self._count(memoryview(new_runs), [Counter() for _ in self._counts]))
         if new is None:
             return None
-        return all(is_decided(counts, missing) for counts in map(_added, self._counts, new))
+        votes = zip(map(_added, self._counts, new), self._round.spec.aggregate.max_weights, strict=True)
+        return all(is_decided(counts, missing, max_weight) for counts, max_weight in votes)
 
     def _count(self, runs: memoryview, totals: Counts) -> Generator[bytes, None, Counts]:
         found = yield from gathering(self._round.key, runs, b"")

@@ -47,7 +47,7 @@ class FullRounds:
         self._cluster, self._machine, self._rounds = cluster, machine, rounds
         self._fleet, self._surroundings = fleet, surroundings
         self._marks = NameMarks()
-        self._stencils: dict[tuple[int, int, str | None], Stencil | None] = {}  # by job, spec and version
+        self._stencils: dict[tuple[object, ...], Stencil | None] = {}  # by job, spec, version and status
         self._spans: dict[int, tuple[int, int]] | None = None  # of the entry's runs, once they are needed
 
     def seal(self, entry: Entry, allowance: Allowance, most: int) -> list[int]:
@@ -88,8 +88,9 @@ class FullRounds:
         bundle = None
         for quiet in rounds:
             round_ = quiet.round
-            if quiet.bundle is not bundle:
-                bundle, kind = quiet.bundle, (round_.key >> 32, id(round_.spec), round_.version)
+            if quiet.bundle is not bundle or round_.asked.source:
+                bundle, source = quiet.bundle, round_.asked.source
+                kind = round_.key >> 32, id(round_.spec), round_.version, source and source.status
                 if kind not in self._stencils:
                     self._stencils[kind] = self._stencil(quiet, clock)
                 alike = found[self._stencils[kind] if clock < bundle.due else None]
@@ -131,6 +132,7 @@ class FullRounds:
             results,
             [sha256(each).digest() for each in people],
             [each and sha256(each).digest() for each in lines],
+            *([[round_.asked.source for round_ in rounds]] if spec.source else []),
             list(map(pack, people)),
         ]
         are_done = [

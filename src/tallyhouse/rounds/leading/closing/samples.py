@@ -17,9 +17,11 @@ from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import ERROR_SAMPLES, Round
 from tallyhouse.wire.mesh import job_of
+from tallyhouse.wire.objects import named_by
 
 ROUND_SAMPLES = 8  # that wait for one round. Some may turn out to read alike.
 JOB_BYTES = 32 * limits.MIB  # that wait for one job, past which its further failures are only counted
+UNKNOWN_BLOB = b"unknown or oversize extension 5"  # how a worker from before 0.9.0 fails on one
 
 Raw = dict[tuple[int, bytes], None]  # failures' codes, each with an error's text or a refused value
 
@@ -88,8 +90,12 @@ def _finish(round_: Round, quoted: list[str], raw: Raw) -> Generator[bytes, None
 
 
 def _text_of(round_: Round, code: int, blob: bytes) -> str:
-    if code in (Code.HANDLER_ERROR, Code.ABSTAINED):
+    if code == Code.HANDLER_ERROR and blob.endswith(UNKNOWN_BLOB):
+        return "the task has a stored value, which only workers of 0.9.0 or later can read; upgrade this one"
+    if code in (Code.HANDLER_ERROR, Code.ABSTAINED, Code.TOO_LARGE):  # the last only as its worker's text
         return end_of_error(blob)
+    if code == Code.WRONG_TYPE and named_by(blob) and not round_.spec.aggregate.check(blob):
+        return "wrong_type: the result names a stored object that its task did not confirm"
     return f"{Code(code).reason}: the handler returned {round_.spec.aggregate.describe_refused(blob)}"
 
 

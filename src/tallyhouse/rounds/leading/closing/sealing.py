@@ -6,7 +6,7 @@ from msgspec.structs import force_setattr, replace
 
 from tallyhouse.model.outcome import BLAMELESS, Code
 from tallyhouse.model.question import checkable
-from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, Status, TagSeats, digest_of
+from tallyhouse.model.seal import SEAT_STATES, ClosedBy, SealRecord, TagSeats, digest_of, status_of
 from tallyhouse.rounds.leading.closing.combining import Combined
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.presence.fleet import Fleet
@@ -103,7 +103,7 @@ def draft_seal(
     spec = round_.spec
     fresh, owed = labels.fresh.bit_count(), labels.owed.bit_count()
     floor, quorum = floor_of(open_round, labels), quorum_of(open_round, labels)
-    status: Status = "complete" if fresh >= quorum else "partial" if fresh >= floor else "short"
+    asked = round_.asked
     failures = ((code, failed & labels.failed) for code, failed in sorted(seats.failures.items()))
     return SealRecord(
         cluster=cluster,
@@ -112,8 +112,8 @@ def draft_seal(
         round=round_.number,
         key=round_.asked.key,
         question=checkable(round_.question, round_.asked.input_hash, round_.asked.key, round_.version),
-        status=status,
-        closed_by=cause,
+        status=status_of(fresh, floor, quorum, asked.source),
+        closed_by="cancelled" if asked.withheld == "cancelled" else cause,
         fanout=spec.fanout,
         floor=floor,
         quorum=quorum,
@@ -141,7 +141,9 @@ def draft_seal(
         retried=seats.retried.bit_count(),
         retrying=(open_round.retrying & labels.running).bit_count(),
         needs=spec.need.tags,
-        cancelled=round_.asked.is_withdrawn,
+        cancelled=asked.is_withdrawn and asked.withheld in (None, "withdrawn"),
+        most_seats=round_.most_seats if round_.most_seats > spec.fanout else 0,
+        source=asked.source,
     )
 
 

@@ -12,10 +12,10 @@ from msgspec import Raw
 from msgspec.msgpack import Encoder, decode
 from msgspec.structs import force_setattr, replace
 
-from tallyhouse.model.seal import SealRecord, digest_of, digested
+from tallyhouse.model.seal import SealRecord, digest_of, digested, encoded
 from tallyhouse.rounds.replicated.entry import Alike, Entry
 
-# In their order in a seal, whose digest comes before the last.
+# In their order in a seal, whose digest comes before the last. A follower's `source` comes after them.
 FIELDS = (
     "round", "key", "question", "started", "elapsed", "eligible", "arrivals", "zones", "result",
     "contributors", "names_hash",
@@ -23,7 +23,7 @@ FIELDS = (
 LEAST_SEALS = 4  # fewer are not worth a stencil
 
 _GAP = b"\xc1\xff a field of its own \xfe"  # which no text can hold
-_GAPS: dict[str, Any] = dict.fromkeys((*FIELDS, "digest"), Raw(_GAP))
+_DIGEST_AT = len(FIELDS) - 1
 _HEAD_BYTES = 3  # of an array of 16 items or more
 _encode = Encoder().encode
 
@@ -31,14 +31,15 @@ _encode = Encoder().encode
 class Stencil:
     def __init__(self, draft: SealRecord) -> None:
         self.draft = draft
-        self._columns: list[list[Any]] = [[] for _ in (*FIELDS, "packed contributors")]
+        self._fields = (*FIELDS, "source") if draft.source else FIELDS
+        self._columns: list[list[Any]] = [[] for _ in (*self._fields, "packed contributors")]
 
     def record_of(self, columns: list[list[Any]], place: int) -> SealRecord:
-        fields = {name: column[place] for name, column in zip(FIELDS, columns, strict=False)}
+        fields = {name: column[place] for name, column in zip(self._fields, columns, strict=False)}
         return replace(self.draft, **fields | {"arrivals": decode(fields["arrivals"])})
 
     def extend(self, columns: Iterable[Iterable[Any]]) -> None:
-        """More seals' FIELDS, with their arrivals encoded, and then their packed contributors."""
+        """More seals' own fields, with their arrivals encoded, and then their packed contributors."""
         for own, more in zip(self._columns, columns, strict=True):
             own += more
 
@@ -58,9 +59,10 @@ class Stencil:
             entry.alike[len(entry.seals) - 1] = Alike(numbers, elapsed, self._encoded(columns), people)
 
     def _encoded(self, columns: list[list[Any]]) -> list[bytes]:
-        blank = replace(self.draft, **_GAPS)
+        gaps: dict[str, Any] = dict.fromkeys((*self._fields, "digest"), Raw(_GAP))
+        blank = replace(self.draft, **gaps)
         digests = [hashlib.sha256(data).digest() for data in _filled(digested(blank), columns)]
-        return _filled(_encode(blank), [*columns[:-1], digests, columns[-1]])
+        return _filled(encoded(blank), [*columns[:_DIGEST_AT], digests, *columns[_DIGEST_AT:]])
 
 
 def _filled(blank: bytes, columns: list[list[Any]]) -> list[bytes]:

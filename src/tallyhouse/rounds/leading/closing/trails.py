@@ -14,11 +14,12 @@ from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.rounds.leading.seating.seat_table import SeatTable
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.state import Round
+from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.mesh import RESULT, Report, job_of
 
 ROUND_ERRORS = 64  # further seats have only their reasons, as do those that a step has no time for
-_WITH_TEXT = Code.HANDLER_ERROR.value, Code.ABSTAINED.value
+_WITH_TEXT = Code.HANDLER_ERROR.value, Code.ABSTAINED.value, Code.TOO_LARGE.value
 
 
 def quote_errors(
@@ -31,6 +32,7 @@ def quote_errors(
     allowance = Allowance(stopwatch)
     for report, outcomes in reports:
         rows = np.frombuffer(report.results, RESULT)[np.isin(np.frombuffer(outcomes, "<u4"), _WITH_TEXT)]
+        rows = rows[rows["kind"] > BLOB]
         failed = [row for row in rows[["key", "seat", "word"]].tolist() if row[0] in rounds]
         blobs = decode(report.blobs, type=list[Raw]) if failed else []
         for key, seat, index in failed:

@@ -10,7 +10,7 @@ gives the outcome:
 4. A handler's error, an abstention or an invalid value fails the seat.
 5. Late work that no round may take is refused. If no round is open, it waits.
 6. A seat counts once. This also refuses work that would otherwise wait.
-7. A worker counts once for an origin.
+7. A worker counts once for an origin, or as often as its job's `seats_per_worker`.
 8. A round takes only what it has room for.
 9. The rest get a receipt.
 
@@ -22,7 +22,7 @@ Tests hold the C to this module on generated batches, and only tests call it: se
 
 import math
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -40,7 +40,7 @@ from tallyhouse.rounds.replicated.run_rules import (
     target_of,
 )
 from tallyhouse.values import BLOB, FLOAT, INT
-from tallyhouse.wire.worker import ERROR
+from tallyhouse.wire.worker import ERROR, OVERSIZE_TEXTS
 
 ERRORS_LOOKED_AT = 8  # for samples, of one round in one entry
 
@@ -62,6 +62,8 @@ class Terms(NamedTuple):
     blob_room: int  # in bytes, as are the next two
     result_room: int
     growth: int  # what each value adds to the result besides its own size; 0 if values add nothing
+    rounded_bounds: tuple[float, ...] = ()  # accepted besides: see aggregates/base.py
+    seats_each: int = 1
 
 
 @dataclass
@@ -127,7 +129,7 @@ def decide_origin(batch: Batch, origin: int, results: list[Result], late_loads: 
         return
     check_seats(batch, origin, goes, results)
     if is_receipt(goes):
-        check_workers(batch.rounds[origin], results)
+        check_workers(batch.rounds[origin], batch.terms[origin].seats_each, results)
         target = target_of(origin, goes)
         held, late = batch.rounds[target], target != origin
         load = late_loads.setdefault(target, replace(held.late)) if late else replace(held.fresh)
@@ -176,36 +178,39 @@ def fault_of(batch: Batch, result: Result) -> int:
     """Why the value fails its seat, or 0."""
     if result.kind in (FLOAT, INT):
         [number] = struct.unpack("<d" if result.kind == FLOAT else "<q", result.word.to_bytes(8, "little"))
-        return _fault_of_number(float(number), batch.terms[result.origin].bounds)
+        return _fault_of_number(float(number), batch.terms[result.origin])
     if result.blob is None:
         return Code.MALFORMED
     if result.kind == BLOB:
         return batch.judge(result.origin, result.blob)
-    return Code.HANDLER_ERROR if result.kind == ERROR else Code.ABSTAINED
+    return fault_of_error(result.blob) if result.kind == ERROR else Code.ABSTAINED
 
 
-def _fault_of_number(number: float, bounds: tuple[float, float] | None) -> int:
+def fault_of_error(text: bytes) -> int:
+    """A result that its worker could not send for its size is refused as if it had come."""
+    return Code.TOO_LARGE if text.startswith(OVERSIZE_TEXTS) else Code.HANDLER_ERROR
+
+
+def _fault_of_number(number: float, terms: Terms) -> int:
     """Infinite bounds let NaN in too."""
-    if bounds is None:
+    if terms.bounds is None:
         return Code.WRONG_TYPE
-    low, high = bounds
-    if low <= number <= high or high == math.inf:
+    low, high = terms.bounds
+    if low <= number <= high or high == math.inf or number in terms.rounded_bounds:
         return 0
     return Code.OUT_OF_RANGE if math.isfinite(number) else Code.NOT_FINITE
 
 
-def check_workers(held: RoundResults, results: list[Result]) -> None:
-    """A worker's second result in one batch is sent again, to be judged once the first is recorded."""
-    counted = {told.worker for told in held.seats.values() if is_receipt(told.outcome)}
-    seen = set()
+def check_workers(held: RoundResults, seats_each: int, results: list[Result]) -> None:
+    """One that earlier results of this batch may leave no room for is sent again, once they are recorded."""
+    counted = Counter(told.worker for told in held.seats.values() if is_receipt(told.outcome))
+    seen = Counter[int]()
     for result in results:
         if not result.would_count:
             continue
-        if result.worker in seen:
-            result.outcome = Code.AGAIN
-        elif result.worker in counted:
-            result.outcome = Code.SECOND_SEAT
-        seen.add(result.worker)
+        if counted[result.worker] + seen[result.worker] >= seats_each:
+            result.outcome = Code.AGAIN if seen[result.worker] else Code.SECOND_SEAT
+        seen[result.worker] += 1
 
 
 def check_room(target: Terms, load: Load, results: list[Result], late: bool) -> None:

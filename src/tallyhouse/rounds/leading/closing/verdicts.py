@@ -12,8 +12,10 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.closing import _verdicts
 from tallyhouse.rounds.leading.closing.allowance import Allowance, Stopwatch
 from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.objects import pins
 from tallyhouse.rounds.replicated.state import UNDECIDED, Round
 from tallyhouse.wire.mesh import Report, job_of, round_key
+from tallyhouse.wire.objects import has_references
 
 
 class Verdicts(NamedTuple):
@@ -56,6 +58,8 @@ def decide(
         began = stopwatch()
         sizes.setdefault(job_of(key), []).append(len(blob))
         fault = fault_in(machine.rounds[key].spec.aggregate, blob)
+        if not fault and has_references(blob) and pins.unusable(machine.jobs[job_of(key)], blob):
+            fault = Code.WRONG_TYPE
         allowance.charge(job_of(key), began)
         return fault
 

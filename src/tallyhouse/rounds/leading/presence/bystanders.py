@@ -34,7 +34,7 @@ class Resting:
         self.known_at = min((each.known_at for each in sessions), default=math.inf)
         self.joining_since = min((each.joining_since for each in sessions), default=math.inf)
         self.stale = {each.number for each in sessions if each.is_stale}
-        self.totals: dict[Need, Supply] = {}  # fleet.py fills it in
+        self.totals: dict[Need, Supply] = {}  # fleet_counts.py fills it in
 
 
 class Bystanders:
@@ -60,7 +60,7 @@ class Bystanders:
         round_, base = open_round.round, (labels.fresh | labels.owed).bit_count()
         spare = (labels.fresh | labels.running).bit_count() - round_.spec.quorum_count(base)
         is_slight = labels.unknown.bit_count() <= SLIGHT_SHARE * spare and open_round.losses_to_spare >= 0
-        self._is_awaited |= not is_slight or clock > round_.started + round_.spec.patience_s + SLIGHT_FOR_S
+        self._is_awaited |= not is_slight or clock > round_.started + round_.patience_s + SLIGHT_FOR_S
 
     def review(self, sessions: Collection[Session], is_troubled: bool, clock: float) -> None:
         """Call it before taking the sessions' updates. `is_troubled` while workers may be changing nodes."""

@@ -31,6 +31,8 @@ FARTHEST_S = 0.25  # a round trip to a gateway
 DEAF_S = 0.3  # for which a gateway that is running has not had an update that was sent to it
 INPUT_WINDOW_BYTES = 2 * limits.MIB  # of inputs sent to one gateway that it has not yet read,
 SMALL_INPUT_BYTES = 4096  # not counting those under this size
+INPUT_WINDOW_S = 0.1  # or as many as it reads in this time, which is what other rounds may wait behind them,
+WIDEST_INPUT_WINDOW_BYTES = 8 * limits.MIB  # up to this
 
 
 @dataclass(slots=True, eq=False)
@@ -68,6 +70,7 @@ class Session:
     opened_at: float | None = None  # since when it has been taking workers
     joining_since: float = math.inf  # these two are as last reported
     excused_since: float = -math.inf
+    sent_away_at: float = -math.inf
     load: Load = NO_LOAD
     load_at_poll: Load | None = None  # when the bystanders were last polled, while there are any
     recovered: list[int] = field(default_factory=list)
@@ -85,6 +88,7 @@ class Session:
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # by untimed need, since its supply changed
     unread_inputs: list[tuple[int, int]] = field(default_factory=list)  # an update's serial, and bytes
+    input_bytes_per_s: float = 0.0  # that it last read, when it had many
     fresh_bytes: int = 0  # of bulky results for which it wants a grant,
     late_bytes: int = 0
     backed_up: list[int] = field(default_factory=list)  # see `Report`
@@ -178,7 +182,10 @@ class Session:
         self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
         self.distance_s = min(self.distance_s, clock - self.caught_up_at)
         self.joining_since, self.excused_since = report.joining_since, report.excused_since
+        self.sent_away_at = report.sent_away_at
         self.load, self.recovered, self.clock_offset = report.load, report.recovered, report.clock_offset
+        if self.unread_inputs:
+            self._note_read_inputs(report.applied, clock)
         while self.unread and self.unread[0][0] <= report.applied:
             self.unread.popleft()
         if self.unread and self.unread[0][1] < min(clock, report.known_at) - DEAF_S:
@@ -210,21 +217,27 @@ class Session:
             self.promised.pop(need, None)
             if supply.has_same_workers:
                 supply = replace(supply, roll=self.supply[need].roll, zones=self.supply[need].zones)
-            self._note_peak(need, supply.live, clock)
+            self._note_peak(need, supply.staying, clock)
             self.supply[need] = supply
         for need in report.dropped:
             self._note_peak(need, 0, clock)
             del self.supply[need]
-        if self.unread_inputs:
-            self.unread_inputs = [sent for sent in self.unread_inputs if sent[0] > report.applied]
+
+    def _note_read_inputs(self, applied: int, clock: float) -> None:
+        """A few bytes show only the way's delay, and not its rate."""
+        first, size = self.unread_inputs[0][0], sum(size for at, size in self.unread_inputs if at <= applied)
+        self.unread_inputs = [sent for sent in self.unread_inputs if sent[0] > applied]
+        sent_at = next((at for serial, at in self.unread if serial >= first), clock)
+        if size >= INPUT_WINDOW_BYTES / 4 and sent_at < clock:
+            self.input_bytes_per_s = size / (clock - sent_at)
 
     def lately_live(self, need: Need, clock: float) -> int:
         """The most such workers that it has had within a grace. Any that have dropped out may be back."""
         peak, fell_at = self.peaks.get(need, (0, clock))
-        return max(self.supply.get(need, NO_SUPPLY).live, peak if clock < fell_at + LONGEST_GRACE_S else 0)
+        return max(self.supply.get(need, NO_SUPPLY).staying, peak if clock < fell_at + LONGEST_GRACE_S else 0)
 
     def _note_peak(self, need: Need, live: int, clock: float) -> None:
-        before = self.supply.get(need, NO_SUPPLY).live
+        before = self.supply.get(need, NO_SUPPLY).staying
         if live < before == self.lately_live(need, clock):
             if need not in self.peaks:
                 self.peaks = {n: peak for n, peak in self.peaks.items() if clock < peak[1] + LONGEST_GRACE_S}
@@ -254,11 +267,12 @@ class Session:
         unsure = supply.able + supply.unsure
         return Supply(supply.live, unsure=unsure, excused=supply.excused, unheard=supply.unheard)
 
-    def idle_workers(self, need: Need) -> int:
+    def idle_workers(self, need: Need, one_each: bool = True) -> int:
         """How many seats of one round it could give out at once, as far as the leader can tell."""
         supply = self.offers(need)
+        free = supply.free if one_each else supply.free_seats
         promised = self.promised.get(need.untimed, 0)
-        idle = max(0, min(supply.free, supply.room[-1] - promised))
+        idle = max(0, min(free, supply.room[-1] - promised))
         return math.ceil(idle * self.trust) if self.is_prompt else 0
 
     def rounds_of_room(self, need: Need, seats: int) -> int:
@@ -270,7 +284,10 @@ class Session:
         self.promised[need] = self.promised.get(need, 0) + seats
 
     def can_take_input(self, size: int) -> bool:
-        return size < SMALL_INPUT_BYTES or sum(sent for _, sent in self.unread_inputs) < INPUT_WINDOW_BYTES
+        if size < SMALL_INPUT_BYTES:
+            return True
+        window = min(WIDEST_INPUT_WINDOW_BYTES, self.input_bytes_per_s * INPUT_WINDOW_S)
+        return sum(sent for _, sent in self.unread_inputs) < max(INPUT_WINDOW_BYTES, window)
 
     def count_input(self, size: int) -> None:
         """For an input that will go in its next update, or in the one after."""

@@ -1,13 +1,11 @@
 """The clock on which patience is counted. It stops while the cluster cannot hear its workers.
 
-It runs no further than the greeted time (see outlook.py), and four things hold it back from that:
+It runs no further than the greeted time (see outlook.py), and three things hold it back from that:
 
 - It leaves out the times in which some gateway heard none of its workers, most nodes took none, or the
   shard had no running leader.
 - A patience that covers every way back also leaves out the times in which some gateway heard many of them
   late, as when its network loses packets. A shorter one cannot afford to, since a busy fleet looks the same.
-- A shorter one leaves out up to 2 s in which some link was **clogged**: a value was slow to arrive, so the
-  beats of any other worker may have been queued behind it.
 - After an **upset** it waits for a grace. A gateway was lost, or gave no welcome, so a worker that was back
   in time may have to find its way again. Upsets that never end hold it for three graces at most.
 """
@@ -15,7 +13,7 @@ It runs no further than the greeted time (see outlook.py), and four things hold 
 import math
 from collections import deque
 
-from tallyhouse.timers import ANSWER_S, LONGEST_GRACE_S, UNHEARD_S, grace_s
+from tallyhouse.timers import LONGEST_GRACE_S, grace_s
 from tallyhouse.wire.mesh import Briefing
 
 MOST_STOPS = 64  # that are kept apart,
@@ -71,17 +69,12 @@ def _at_most(most: int, stops: list[tuple[float, float]]) -> list[tuple[float, f
 class Hearing:
     def __init__(self) -> None:
         self._deaf, self._lossy = Stops(), Stops()  # the second includes the first
-        self._clogged = Stops()
         self._upsets: deque[tuple[float, float]] = deque()  # the greeted time at each, and its own time
 
     def stop(self, start: float, end: float, is_deaf: bool = True) -> None:
         self._lossy.add(start, end)
         if is_deaf:
             self._deaf.add(start, end)
-
-    def clog(self, start: float, end: float) -> None:
-        """A beat that was held up may have been due just before, and may come just after."""
-        self._clogged.add(start - UNHEARD_S, end + UNHEARD_S)
 
     @property
     def deaf_until(self) -> float:
@@ -124,11 +117,7 @@ class Hearing:
         heard = max(min(greeted, self._held_at(grace, greeted)), greeted - MOST_GRACES * grace)
         if minds_loss and patience >= LONGEST_GRACE_S:
             return self._lossy.before(heard, patience)
-        ran_out = self._deaf.before(heard, patience)
-        if not minds_loss or self._clogged.last_end <= ran_out:
-            return ran_out
-        earliest = ran_out - min(ANSWER_S, LONGEST_GRACE_S - patience)
-        return min(ran_out, max(earliest, self._clogged.before(heard, patience)))
+        return self._deaf.before(heard, patience)
 
     def all_back(self, greeted: float) -> float:
         """Every live worker that was stranded by the time returned has found its way back."""

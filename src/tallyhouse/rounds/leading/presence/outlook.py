@@ -16,7 +16,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from tallyhouse.rounds.leading.presence.hearing import Hearing
-from tallyhouse.timers import BEAT_S, grace_s
+from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S, grace_s
 from tallyhouse.wire.mesh import IDLE_BEAT_S, LEAD_BEAT_S
 
 LAG_S = 0.35  # a gateway whose knowledge is older than this cannot vouch for its workers
@@ -39,6 +39,12 @@ class Outlook(NamedTuple):
     is_briefed: bool = False  # so that clock reaches back before this leader: see succession.py
     orphaned_at: float = math.inf  # and the latest that an earlier leader can have lost a gateway
     is_seamless: bool = False  # so the last leader's verdicts stand
+    hears_none: bool = False  # every gateway is lost or lagging
+
+    @property
+    def is_after_fault(self) -> bool:
+        """Whether a new leader or a lost gateway may still be calling for a look at every round."""
+        return self.taking_over or self.greeted < self.lost_at + LONGEST_GRACE_S + LAG_S
 
     def had_fault_since(self, time: float) -> bool:
         """Whether the shard has changed its leader, lost a gateway or been unable to hear."""

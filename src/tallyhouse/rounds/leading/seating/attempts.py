@@ -23,14 +23,11 @@ An attempt is also **excused** if nothing shows that its worker let the seat dow
 its gateway and has not been heard since, or it has connected again without ever having had the task.
 """
 
-from collections.abc import Container
-
-import numpy as np
-
+from tallyhouse.rounds.leading.seating.unacknowledged import Unacknowledged
 from tallyhouse.rounds.replicated.state import SeatLog
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap, pack, unpack
-from tallyhouse.wire.mesh import HOLDER, LAST_ATTEMPT, Progress
+from tallyhouse.wire.mesh import LAST_ATTEMPT, Progress
 
 
 class Counts:
@@ -65,8 +62,7 @@ class Attempts:
         self.redealt = 0  # more than one worker may have had it
         self.started = 0  # by a worker, in an attempt that cost nothing
         self.excused = self._acknowledged = 0  # in the current attempt
-        self.unacknowledged: dict[int, tuple[int, float]] = {}  # by seat: its worker, and when that was told
-        self._twice_unacknowledged = 0  # by two workers in one attempt, of which that names the first
+        self.unacknowledged = Unacknowledged()
         self.recalled: set[tuple[int, int]] = set()  # seats, each with a worker. It is not logged.
         self.moving = 0  # about to be dealt again, though their workers keep them meanwhile,
         self.doubled = 0  # and those that have been, until one of the two has let go. Neither is logged.
@@ -124,7 +120,7 @@ class Attempts:
             self.handed_back &= ~ended
         self.excused &= ~seats
         self._acknowledged &= ~seats
-        self._forget_workers(seats)
+        self.unacknowledged.forget(seats)
         self.started |= seats & self.moving
         self.doubled = self.doubled & ~seats | seats & self.moving
         self.redealt |= seats & ~self.unsent
@@ -155,26 +151,13 @@ class Attempts:
             self.redealt |= declined
         return before != self._stages
 
-    def note_workers(self, progress: Progress, clock: float) -> None:
+    def note_workers(self, progress: Progress, session: int, clock: float) -> None:
         """Those that were sent tasks, and were lost before they acknowledged them."""
         current = self._numbers.exactly(progress.attempt, self._seats)
         self._acknowledged |= current & unpack(progress.reached) & ~unpack(progress.unheard)
-        self._forget_workers(self._acknowledged)
+        self.unacknowledged.forget(self._acknowledged)
         if progress.unacknowledged:
-            unsure = current & ~self._acknowledged
-            for seat, worker in np.frombuffer(progress.unacknowledged, HOLDER).tolist():
-                if unsure >> seat & 1:
-                    first, _ = self.unacknowledged.setdefault(seat, (worker, clock))
-                    self._twice_unacknowledged |= (first != worker) << seat
-
-    def sent_to_others_than(self, workers: Container[int]) -> Bitmap:
-        """Seats whose unacknowledged tasks surely went to none of these."""
-        named = (1 << seat for seat, (worker, _) in self.unacknowledged.items() if worker not in workers)
-        return bitmaps.union(named) & ~self._twice_unacknowledged
-
-    def _forget_workers(self, seats: Bitmap) -> None:
-        for seat in [seat for seat in self.unacknowledged if seats >> seat & 1]:
-            del self.unacknowledged[seat]
+            self.unacknowledged.note(progress, current & ~self._acknowledged, session, clock)
 
     @property
     def _free(self) -> Bitmap:
@@ -222,7 +205,7 @@ class Attempts:
         self._retries.add_one(doubled)
         self.excused &= ~seats
         self._acknowledged |= seats
-        self._forget_workers(seats)
+        self.unacknowledged.forget(seats)
         self.reach(seats & (self.sent | ~doubled))
 
     def past(self, attempt: int, seats: Bitmap) -> Bitmap:

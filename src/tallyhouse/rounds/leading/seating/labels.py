@@ -22,6 +22,8 @@ A seat **needs a worker** unless one is known to have taken its current attempt 
 that the coordinator lost on its way is dealt again, and nobody guesses whether it arrived. One that has
 failed for good needs none, but any other worker that has it still owes it.
 
+With `seats_per_worker`, a worker is a candidate or an absentee once for each seat that it may still take.
+
 Running, waiting and unknown seats are **owed**. The quorum is a share of the **base**: the fresh and owed
 seats. These always hold, and tests/seats/test_labels.py checks them on random evidence:
 
@@ -51,6 +53,7 @@ class Evidence(NamedTuple):
     unclaimed: Bitmap = 0  # a lost gateway may have given it to a worker that has yet to come back with it
     failed_for_good: Bitmap = 0  # in any attempt, and in a way that another worker would too
     awaited: Bitmap = 0  # a worker may have it, whose patience has not run out
+    barred: Bitmap = 0  # every candidate has had it, as can be with `seats_per_worker`
 
 
 class Labels(NamedTuple):
@@ -94,8 +97,9 @@ def label(evidence: Evidence) -> Labels:
         rest &= ~unclaimed
 
     # Each candidate keeps one seat waiting, queued seats first. Each absentee keeps one more unknown.
-    waiting = lowest(needs_worker & evidence.queued, evidence.candidates)
-    waiting |= lowest(needs_worker & vacant, evidence.candidates - waiting.bit_count())
+    fillable = needs_worker & ~evidence.barred
+    waiting = lowest(fillable & evidence.queued, evidence.candidates)
+    waiting |= lowest(fillable & vacant, evidence.candidates - waiting.bit_count())
     unknown |= lowest(needs_worker & ~waiting, evidence.absentees)
     unknown |= rest & evidence.awaited & ~waiting
     rest &= ~(waiting | unknown)

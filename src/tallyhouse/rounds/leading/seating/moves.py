@@ -15,7 +15,7 @@ A job that such a worker has slowed returns to full speed once several moves in 
 worker is benched.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -85,7 +85,12 @@ class Moves:
         self._rounds.touch([key])
 
     def follow(
-        self, open_round: OpenRound, labels: Labels, offers: Offers | PanelOffers, clock: float
+        self,
+        open_round: OpenRound,
+        labels: Labels,
+        offers: Offers | PanelOffers,
+        movable: Callable[[Bitmap, float], Bitmap],
+        clock: float,
     ) -> Bitmap:
         """Recalls the seats that have moved, and returns those to deal again. Call it before any deal."""
         key, table, attempts = open_round.round.key, open_round.seats, open_round.seats.attempts
@@ -114,7 +119,7 @@ class Moves:
         moving = offered & labels.running & ~(table.queued | staying)
         if not moving or labels.waiting:
             return 0
-        attempts.moving = offers.with_workers(open_round, labels.trying(table.queued), moving)
+        attempts.moving = movable(offers.with_workers(open_round, labels.trying(table.queued), moving), clock)
         state.moved |= attempts.moving
         for attempt, seats in wanted.items():
             for update in self._updates(open_round) if seats & attempts.moving else ():

@@ -92,7 +92,6 @@ class Panel:
         self.seated_pools: dict[int, dict[int, int]] = {}  # the same workers, by their sets of tags
         self.bars: dict[int, Bitmap] = {}  # the seats last dealt with each: see lineups.py
         self.put_off_at = math.inf  # see panel_offers.py
-        self.has_guessed = False  # likewise
         self.seats: dict[str, Bitmap] = {}
         self.failures = Counts([])  # of each seat's workers, that this leader has heard of
         self._table = table

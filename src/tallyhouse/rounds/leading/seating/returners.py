@@ -4,12 +4,14 @@ A worker counts once in a round, so one that has answered is no candidate for an
 gateway learns of the seats and results that it brings, but not of results that already have their outcomes.
 So gateways report every worker that reconnects. When a round next needs workers, those reported since it last
 did are looked up among its results. Until a gateway has confirmed them, they are its share's `strangers`.
+Each such gateway describes the round again. So a wide round with plenty of candidates, whose labels cannot
+depend on it, looks them up only before it deals a seat, or seals one as waiting.
 
 A returner's last connection may have been half open, and have been sent tasks. Their seats are not silent.
+But a task that went down its new connection uses an attempt, as it would at any other worker.
 """
 
 import itertools
-import math
 from collections import defaultdict, deque
 from typing import NamedTuple
 
@@ -22,11 +24,13 @@ from tallyhouse.rounds.leading.seating.seat_table import SeatTable
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
 from tallyhouse.wire.columns import Column, among
-from tallyhouse.wire.mesh import FillSeats
+from tallyhouse.wire.mesh import HOLDER, FillSeats, Report
 
 HALF_OPEN_S = 1.5  # in which a gateway finds a worker silent, and has said so
-KEPT_S = 120.0  # of when each worker last came, at least
+KEPT_S = 120.0  # of when each worker was last reported, at least
 KEPT_REPORTS = 4096  # a worker in an older one may be given a second seat, which it then hands back
+KEPT_MERGES = 16
+UNDATED_REPORTS = 16  # that wait until a round asks, since a new leader is told of thousands at once
 
 
 class _Reported(NamedTuple):
@@ -40,25 +44,51 @@ class Returners:
     def __init__(self) -> None:
         self.serial = 0  # of the last report that named any
         self._reports: deque[_Reported] = deque(maxlen=KEPT_REPORTS)  # the newest first
-        self._came_at: dict[int, float] = {}
+        self._returns: dict[int, tuple[float, float]] = {}  # when each worker last came, and was reported
+        self._came_to: dict[int, int] = {}  # and to which session
+        self._undated: list[tuple[_Reported, Column]] = []  # not yet in those, with when some of them came
+        self._merged: dict[int, list[tuple[Session, Column]]] = {}  # see `_reported_after`
         self._tidied_at = 0.0
 
-    def hear(self, session: Session, workers: bytes, clock: float) -> None:
+    def hear(self, session: Session, report: Report, clock: float) -> None:
+        """A new session reports all that have ever come, however long ago."""
         self.serial += 1
-        ordered = np.sort(np.frombuffer(workers, "<u8"))  # which every round then searches for sooner
-        self._reports.appendleft(_Reported(self.serial, clock, session, ordered))
+        self._merged.clear()
+        workers = np.frombuffer(report.returners, "<u8")
+        reported = _Reported(self.serial, clock, session, workers)
+        self._reports.appendleft(reported)
+        self._undated.append((reported, np.frombuffer(report.returned_at, "<f8") + report.clock_offset))
+        if len(self._undated) > UNDATED_REPORTS:
+            self._date(*self._undated.pop(0))
+
+    def _date(self, reported: _Reported, came_at: Column) -> None:
+        workers, clock = reported.workers, reported.at
         if clock > self._tidied_at + KEPT_S:
-            self._came_at = {worker: at for worker, at in self._came_at.items() if at > clock - KEPT_S}
+            self._returns = {worker: at for worker, at in self._returns.items() if at[1] > clock - KEPT_S}
+            self._came_to = {worker: self._came_to[worker] for worker in self._returns}
             self._tidied_at = clock
-        self._came_at |= dict.fromkeys(ordered.tolist(), clock)
+        came_to = dict.fromkeys(workers.tolist(), reported.session.number)
+        earlier = dict(zip(workers.tolist(), zip(came_at.tolist(), itertools.repeat(clock)), strict=False))
+        for worker in filter(self._returns.__contains__, list(earlier)):  # it may have gone elsewhere since
+            came, known = earlier[worker][0], self._returns[worker][0]
+            earlier[worker] = max(came, known), clock
+            if known > came:
+                came_to[worker] = self._came_to[worker]
+        self._came_to |= came_to
+        self._returns |= earlier
+        self._returns |= dict.fromkeys(workers[len(came_at) :].tolist(), (clock, clock))
 
     def find_lost_tasks(self, table: SeatTable, started: float) -> None:
         """A worker that came long before it was missed may have been ended by the task after all."""
-        began = started - HALF_OPEN_S
-        for seat, (worker, missed_at) in table.attempts.unacknowledged.items():
-            came_at, was_moved = self._came_at.get(worker, -math.inf), table.attempts.started >> seat & 1
-            if came_at > began or was_moved:
-                table.never_arrived(1 << seat, is_sure=came_at > missed_at - HALF_OPEN_S)
+        attempts, unacknowledged = table.attempts, table.attempts.unacknowledged
+        if unacknowledged.seats:
+            while self._undated:
+                self._date(*self._undated.pop(0))
+            began = started - HALF_OPEN_S
+            lost, surely = unacknowledged.lost(attempts.started, self._returns, began, HALF_OPEN_S)
+            if unjudged := surely & ~attempts.excused:
+                surely &= ~unacknowledged.on_last_connections(unjudged, self._returns, self._came_to)
+            table.never_arrived(lost, surely)
 
     def counted_twice(self, clock: float) -> int:
         """At most so many workers are also live at their last gateway, which has not seen them go."""
@@ -72,26 +102,56 @@ class Returners:
 
     def introduce(self, open_round: OpenRound, results: RoundResults) -> bool:
         """Returns whether any gateway is told of a worker."""
-        news: dict[Session, list[Column]] = defaultdict(list)
-        for serial, _, session, workers in self._reports:
-            if serial <= open_round.returners_seen:
-                break
-            if not session.lost:
-                news[session].append(workers)
+        news = [each for each in self._reported_after(open_round.returners_seen) if not each[0].lost]
         open_round.returners_seen = self.serial
         if not news:
             return False
+        if open_round.need.seats_each > 1:
+            return _introduce_places(open_round, results, news)
         outcomes = np.frombuffer(results.cells, SEAT_OUTCOME)
         seated = [worker for (_, worker), outcome in results.others.items() if outcome != Code.SEAT_TAKEN]
         others = np.array(seated, "u8")
         answerers = np.sort(np.concatenate((outcomes["worker"][outcomes["outcome"] != 0], others)))
         told = False
-        for session, parts in news.items():
-            workers = np.concatenate(parts)
-            if len(strangers := workers[among(workers, answerers)]):
+        for session, workers in news:
+            few, many = sorted((workers, answerers), key=len)
+            if len(strangers := few[among(few, many)]):
                 open_round.seats.introduce(session.number, len(strangers))
                 session.next_update.fills.append(
                     FillSeats(open_round.round.key, answered=strangers.tobytes())
                 )
                 told = True
         return told
+
+    def _reported_after(self, serial: int) -> list[tuple[Session, Column]]:
+        """Each session's, sorted. When a node is lost, every open round asks for the same thousands."""
+        if serial not in self._merged:
+            parts: dict[Session, list[Column]] = defaultdict(list)
+            for report in itertools.takewhile(lambda report: report.serial > serial, self._reports):
+                parts[report.session].append(report.workers)
+            if len(self._merged) >= KEPT_MERGES:
+                del self._merged[next(iter(self._merged))]
+            self._merged[serial] = [(each, np.sort(np.concatenate(parts[each]))) for each in parts]
+        return self._merged[serial]
+
+
+def tell_answers(open_round: OpenRound, session: Session, answers: Column, unconfirmed: int) -> None:
+    """HOLDER rows, of a round with `seats_per_worker`. They may use up so many more of its places."""
+    open_round.seats.introduce(session.number, unconfirmed)
+    open_round.seats.shares[session.number].knows_places = True
+    order = FillSeats(open_round.round.key, seats_each=open_round.need.seats_each, answers=answers.tobytes())
+    session.next_update.fills.append(order)
+
+
+def _introduce_places(
+    open_round: OpenRound, results: RoundResults, news: list[tuple[Session, Column]]
+) -> bool:
+    cells = enumerate(np.frombuffer(results.cells, SEAT_OUTCOME).tolist())
+    outcomes = {(seat, worker): outcome for seat, (worker, outcome) in cells if outcome} | results.others
+    answers = np.array([pair for pair, outcome in outcomes.items() if outcome != Code.SEAT_TAKEN], HOLDER)
+    told = False
+    for session, workers in news:
+        if len(theirs := answers[among(answers["worker"], workers)]):
+            tell_answers(open_round, session, theirs, len(theirs))
+            told = True
+    return told

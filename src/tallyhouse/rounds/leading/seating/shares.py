@@ -27,6 +27,10 @@ class Share:
     seated: int = 0
     finished: bytes = b""  # likewise
     holders: bytes = b""
+    let_go: bytes = b""
+    barred: Bitmap = 0
+    barred_among: int = 0
+    knows_places: bool = False  # it has been told the round's `seats_per_worker`, if not its terms
     names_holders: bool = False  # it has been asked to
     recalled: bytes = b""  # as it last said, unless it has since been told to readmit them
     left: Bitmap = 0  # seats whose workers have left it, and may come back without them

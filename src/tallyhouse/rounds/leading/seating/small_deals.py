@@ -16,16 +16,20 @@ from tallyhouse.timers import LONGEST_GRACE_S
 MOST_SEATS = 16
 LEAST_DEADLINE_S = 4 * LONGEST_GRACE_S
 CHOICE_TIMES = 4  # a round's seats, that its gateway has in workers, so that panels differ
+COSTLY_BYTES = 32 << 10  # of an input, whose copy for each further gateway outweighs that choice
 SERVED_SHARE = 0.9  # of the workers, that must be at such gateways
 
 
-def one_gateway(sessions: list[Session], spec: JobSpec, need: Need, rng: Random) -> Session | None:
+def one_gateway(
+    sessions: list[Session], spec: JobSpec, need: Need, input_bytes: int, rng: Random
+) -> Session | None:
     """Drawn by its free slots, or if no gateway has any, by its workers. None spreads the round."""
     seats = spec.fanout
     if seats > MOST_SEATS or spec.deadline < LEAST_DEADLINE_S or spec.patience_s < LONGEST_GRACE_S:
         return None
     able = [session.offers(need).able for session in sessions]
-    suited = [count if _suits(each, count, seats) else 0 for each, count in zip(sessions, able, strict=True)]
+    least = seats if input_bytes >= COSTLY_BYTES else CHOICE_TIMES * seats
+    suited = [count if _suits(each, count, least) else 0 for each, count in zip(sessions, able, strict=True)]
     if not any(suited) or sum(suited) < SERVED_SHARE * sum(able):
         return None
     idle = [session.idle_workers(need) for session in sessions]
@@ -43,8 +47,6 @@ def one_gateway(sessions: list[Session], spec: JobSpec, need: Need, rng: Random)
     return chosen
 
 
-def _suits(session: Session, workers: int, seats: int) -> bool:
+def _suits(session: Session, workers: int, least: int) -> bool:
     """Behind few relays, its workers would be lost together."""
-    return workers >= CHOICE_TIMES * seats and (
-        not session.load.relayed or session.load.relays >= LEAST_RELAYS
-    )
+    return workers >= least and (not session.load.relayed or session.load.relays >= LEAST_RELAYS)

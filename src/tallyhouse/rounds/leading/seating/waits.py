@@ -2,12 +2,14 @@
 
     how the worker was lost              its seat is awaited for       and is dealt to no other for
     it fell silent                       the round's patience          -
-    its gateway or relay was in trouble  that, and every way back      a grace
+    its relay fell silent                the round's patience          a grace
+    its gateway or relay's link is lost  that, and every way back      a grace
     its own connection closed            a grace                       the time to dial again
     it drained, or was seen to end       -                             -
 
 An awaited seat stays in the base. That wait is counted on the clock in hearing.py, which may stand still
 for long. So the same wait is also counted in plain time, after which another worker may be offered the seat.
+That time, like the last column, is cut short where it would leave the other worker no time to answer.
 
 A wait does not end when its worker is back, since a running seat is labelled so anyway. It ends early only
 when that worker's fate is known. But a worker that is back is no longer stranded (see timers.py).
@@ -19,9 +21,9 @@ import math
 from dataclasses import dataclass
 
 from tallyhouse.rounds.leading.presence.outlook import Outlook
-from tallyhouse.rounds.leading.seating.doubts import Doubts
-from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S, RECONNECT_S, grace_s
+from tallyhouse.timers import BEAT_S, LONGEST_GRACE_S, RECONNECT_S, affordable_s, grace_s
 from tallyhouse.wire.bitmaps import Bitmap, union
+from tallyhouse.wire.seat_times import SeatTimes, When
 
 LOGGED_STARTS = 32  # in one patience. Waits that began close together are logged as the last of them.
 
@@ -36,7 +38,7 @@ class _Inherited:
     seats: Bitmap  # are awaited for a grace, as a worker may just have come back,
     orphans: Bitmap  # and these for the patience, as the log shows them with workers
     waits: list[Wait]  # from the log. Their seats count as orphans too, until the leader is briefed.
-    reserved: Doubts
+    reserved: SeatTimes
     led_at: float
     given_up: Bitmap | None = None  # by the last leader, once its verdicts are known to stand
 
@@ -55,6 +57,7 @@ class Waits:
         "_inherited",
         "_led_at",
         "_plain",
+        "_plain_s",
         "_reserved",
         "_stranded",
         "_unaccounted",
@@ -62,14 +65,17 @@ class Waits:
         "changed",
         "grace_s",
         "patience",
+        "reserve_s",
         "shared",
     )
 
-    def __init__(self, patience: float) -> None:
+    def __init__(self, patience: float, deadline: float = math.inf) -> None:
         self.patience, self.grace_s = patience, grace_s(patience)
-        self._unheard, self._closed = Doubts(), Doubts()  # by when each wait began
-        self._plain, self._reserved = Doubts(), Doubts()  # by when each ends
-        self._stranded = Doubts()  # by when each began, unless the patience covers every way back
+        self._plain_s = affordable_s(patience, deadline)
+        self.reserve_s = grace_s(self._plain_s)
+        self._unheard, self._closed = SeatTimes(), SeatTimes()  # by when each wait began
+        self._plain, self._reserved = SeatTimes(), SeatTimes()  # by when each ends
+        self._stranded = SeatTimes()  # by when each began, unless the patience covers every way back
         self._unaccounted = 0  # likewise, seats whose gateways may have been lost with an earlier leader,
         self._led_at = -math.inf  # before then
         self.shared = 0
@@ -77,34 +83,34 @@ class Waits:
         self.changed = 0  # seats whose waits have begun or ended; the owner clears it
 
     def inherit(
-        self, orphans: Bitmap, gone: Bitmap, waits: list[Wait], reserved: Doubts, clock: float
+        self, orphans: Bitmap, gone: Bitmap, waits: list[Wait], reserved: SeatTimes, clock: float
     ) -> None:
         logged = gone | union(seats for *_, seats in waits)
         self._inherited = _Inherited(clock, orphans | logged, orphans, waits, reserved, clock)
-        self._plain.add(orphans, clock + self.patience)
+        self._plain.add(orphans, clock + self._plain_s)
         if self.patience < LONGEST_GRACE_S:
             self._unaccounted, self._led_at = self._inherited.unheard, clock
         for since, is_closed, seats in waits:
-            self._plain.add(seats, since + (self.grace_s if is_closed else self.patience))
-            self.reserve(seats, since + (min(self.grace_s, RECONNECT_S) if is_closed else self.grace_s))
+            self._plain.add(seats, since + (self.reserve_s if is_closed else self._plain_s))
+            self.reserve(seats, since + (min(self.reserve_s, RECONNECT_S) if is_closed else self.reserve_s))
 
-    def await_silent(self, seats: Bitmap, heard_at: float) -> None:
+    def await_silent(self, seats: Bitmap, heard_at: When) -> None:
         self.prolong(seats, heard_at)
-        self._plain.add(seats, heard_at + self.patience)
+        self._plain.add(seats, heard_at + self._plain_s)
 
-    def prolong(self, seats: Bitmap, heard_at: float) -> None:
+    def prolong(self, seats: Bitmap, heard_at: When) -> None:
         """Their workers are awaited already, but may have been heard as late as this."""
         self._unheard.add(seats, heard_at)
         self.changed |= seats
 
-    def await_lost(self, seats: Bitmap, since: float, is_stranded: bool = True) -> None:
-        """Their gateway or relay was lost, lags or sent them away. Or else it only heard them badly."""
+    def await_lost(self, seats: Bitmap, since: When, is_stranded: bool = True) -> None:
+        """Their gateway or relay was lost or sent them away. Or else it only lags, or heard them badly."""
         self.await_silent(seats, since)
-        self.reserve(seats, since + self.grace_s)
+        self.reserve(seats, since + self.reserve_s)
         if is_stranded:
             self.strand(seats, since)
 
-    def strand(self, seats: Bitmap, since: float) -> None:
+    def strand(self, seats: Bitmap, since: When) -> None:
         if self.patience < LONGEST_GRACE_S:
             self._stranded.add(seats, since)
 
@@ -112,18 +118,28 @@ class Waits:
     def stranded(self) -> Bitmap:
         return self._stranded.all | self._unaccounted
 
+    @property
+    def may_outlast(self) -> bool:
+        """Whether a seat may stay in the base after another worker could be offered it."""
+        return self._plain_s < max(self.patience, LONGEST_GRACE_S)
+
+    @property
+    def outlasting(self) -> Bitmap:
+        """Those that do."""
+        return self.begun | self.stranded if self._plain_s < self.patience else self.stranded
+
     def account_for(self, returned: Bitmap, known: Bitmap) -> None:
         """Some seats' workers are back. A gateway that outlived the last leader knows of the others'."""
         self._stranded.discard(returned & ~self.shared)
         self._unaccounted &= ~(returned | known) | self.shared
 
-    def await_closed(self, seats: Bitmap, since: float) -> None:
+    def await_closed(self, seats: Bitmap, since: When) -> None:
         self._closed.add(seats, since)
         self.changed |= seats
-        self._plain.add(seats, since + self.grace_s)
-        self.reserve(seats, since + min(self.grace_s, RECONNECT_S))
+        self._plain.add(seats, since + self.reserve_s)
+        self.reserve(seats, since + min(self.reserve_s, RECONNECT_S))
 
-    def reserve(self, seats: Bitmap, until: float) -> None:
+    def reserve(self, seats: Bitmap, until: When) -> None:
         self._reserved.add(seats, until)
 
     def cut_short(self, seats: Bitmap) -> None:
@@ -138,8 +154,8 @@ class Waits:
         """Their workers have let them go."""
         self.cut_short(seats)
         self.account_for(seats, 0)
-        for doubts in self._closed, self._reserved, *([self._inherited.reserved] if self._inherited else ()):
-            doubts.discard(seats & ~self.shared)
+        for times in self._closed, self._reserved, *([self._inherited.reserved] if self._inherited else ()):
+            times.discard(seats & ~self.shared)
 
     def share(self, seats: Bitmap) -> None:
         """Two workers may have each of them, so one's fate says nothing of the other's."""
@@ -172,7 +188,7 @@ class Waits:
 
     def reserved(self, outlook: Outlook) -> Bitmap:
         seats = self._reserved.after(outlook.greeted)
-        if self._inherited and outlook.greeted < outlook.orphaned_at + self.grace_s:
+        if self._inherited and outlook.greeted < outlook.orphaned_at + self.reserve_s:
             seats |= self._inherited.reserved.after(outlook.greeted)
         return seats
 
@@ -188,22 +204,17 @@ class Waits:
     def to_log(self, seats: Bitmap) -> list[Wait]:
         """The latest wait of each kind, for these seats."""
         step_s, waits = max(BEAT_S, self.patience / LOGGED_STARTS), list[Wait]()
-        for is_closed, doubts in (False, self._unheard), (True, self._closed):
-            earlier = self._inherited.starts(is_closed) if self._inherited else []
-            earlier += (
-                []
-                if is_closed
-                else [*self._stranded.items(), (self._led_at, self._unaccounted & ~self.begun)]
-            )
-            rest, start = seats, math.inf
-            for since, some in sorted([*doubts.items(), *earlier], reverse=True):
-                if some := some & rest:
-                    if rest == seats or since < start - step_s:
-                        start = since
-                    else:
-                        some |= waits.pop()[2]
-                    rest &= ~some
-                    waits.append((start, is_closed, some))
+        for is_closed, times in (False, self._unheard), (True, self._closed):
+            starts = SeatTimes()
+            starts.add(times.all & seats, times.dates)
+            for since, some in self._inherited.starts(is_closed) if self._inherited else ():
+                starts.add(some & seats, since)
+            if not is_closed:
+                starts.add(self._stranded.all & seats, self._stranded.dates)
+                starts.add(self._unaccounted & ~self.begun & seats, self._led_at)
+            while starts.all:
+                start, some = starts.take_latest(step_s)
+                waits.append((start, is_closed, some))
         return waits
 
     @property
@@ -234,7 +245,7 @@ class Waits:
             inherited.given_up, inherited.seats = inherited.seats & ~awaited, inherited.seats & awaited
         if since > hearing.ran_out(self.grace_s, greeted, minds_loss=False):
             return inherited.seats
-        inherited.seats, inherited.reserved = inherited.unheard, Doubts()
+        inherited.seats, inherited.reserved = inherited.unheard, SeatTimes()
         if inherited.seats and since > hearing.ran_out(self.patience, greeted):
             return inherited.seats
         inherited.seats = 0

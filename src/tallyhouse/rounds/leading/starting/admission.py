@@ -4,7 +4,7 @@ Jobs that need the same workers stand in one line, by priority and weighted shar
 a round as soon as one of these holds:
 
 - The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
-  exist are counted, so with too few alive a round starts, and seals short on time.
+  exist are counted, so with too few alive a single submit starts, and seals short on time.
 - Its recent rounds had time to spare, and few seats are waiting. A short queue at gateways
   keeps slots from idling between tasks.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
@@ -14,7 +14,6 @@ a round as soon as one of these holds:
 
 Workers that are awaited do exist, and the job's open rounds have their slots. So while its floor needs them,
 it has no more rounds start. Otherwise its whole queue would, and their deadlines would pass in line.
-For the same reason only a few start just after its workers have ended, as they do in a restart.
 
 A job with a panel starts when one of them holds for each of its tags. Only the first counts while a job in
 another line is ahead of it: see rivals.py.
@@ -23,7 +22,8 @@ A job behind the head passes it when its own slots are free. Those that the head
 for it, for SAVE_S whatever its priority. Jobs that pass count among the others, so they cannot keep it
 waiting for ever.
 
-A job stands aside, and saves no slots, while its rate or its throttle holds it back: see throttles.py.
+A job stands aside, and saves no slots, while its rate or its throttle holds it back (throttles.py), or while
+its backlog lacks workers or a version (versions.py).
 """
 
 import bisect
@@ -46,11 +46,11 @@ from tallyhouse.rounds.leading.starting.budgets import Budgets
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
 from tallyhouse.rounds.leading.starting.overload import Overload
-from tallyhouse.rounds.leading.starting.restarts import Restarts
 from tallyhouse.rounds.leading.starting.rivals import ALONE, UNSEEN, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import may_start
 from tallyhouse.rounds.leading.starting.slots import (
     QUEUE_S,
+    are_waves_crowded,
     has_room,
     has_slots_to_spare,
     has_spare_time,
@@ -63,6 +63,7 @@ from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Open
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
+from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import Claim, Supply
 
 ENTRY_OPENS = 200  # rounds, or panels' tags
@@ -98,7 +99,7 @@ class Admission:
         self._started = 0.0  # the virtual time of the last round that any line started
         self._opened = self._clock = 0.0
         self._opened_by_job: Counter[int] = Counter()
-        self._announcer, self._restarts = Announcer(), Restarts(self._jobs, fleet)
+        self._announcer = Announcer()
         self._rivals: dict[tuple[Need, Need], list[Rival]] = {}  # in this entry, by line and need
 
     @property
@@ -106,7 +107,6 @@ class Admission:
         return bool(self._lines or self._aside or self._cancelled)
 
     def review(self, job: Job) -> None:
-        self._restarts.watch(job)
         spec = job.spec
         if (spec.every is None or not may_start(job)) and job.queue and job.queue[0].is_withdrawn:
             self.withdraw(job.id)
@@ -135,7 +135,6 @@ class Admission:
         self._clock = clock
         self._shares.begin(self._opened_by_job, clock)
         for job in [self._jobs[job_id] for job_id in self._aside]:
-            self._restarts.watch(job)
             if not self._stands_aside(job, clock):
                 self._aside.remove(job.id)
                 self.review(job)
@@ -158,14 +157,14 @@ class Admission:
             self._fleet.cells.tell(claims)
         return opens
 
-    def open_at_once(self, job: Job, clock: float) -> Open | None:
-        """For a round that can open in the entry that submits it."""
+    def open_at_once(self, job: Job, call: Submit | None, clock: float) -> Open | None:
+        """For a round that can open in the entry that submits it, or with no call, that feeds it."""
         spec = job.spec
         if spec.every is not None or not job.runs or spec.need.untimed in self._lines:
             return None
         if job.id in self._aside or job.id in self._cancelled or self._stands_aside(job, clock):
             return None
-        if opening := self._open(job, self._fleet.choices(job, spec), Line(), clock):
+        if opening := self._open(job, self._fleet.versions.choices_at_once(job, call), Line(), clock):
             self._opened_by_job[job.id] += 1
         return opening
 
@@ -178,14 +177,14 @@ class Admission:
             line.flows[tag].measure(self._fleet.total(part), clock)
 
     def _stands_aside(self, job: Job, clock: float) -> bool:
-        """Whether it waits for anything but slots: memory, its leader, restored workers, budget or pace."""
+        """Whether it waits for anything but slots: memory, disk, its leader, workers, budget or pace."""
         if max(self._budgets.rounds_left(job), job.to_reopen) <= self._opened_by_job[job.id]:
             return True
         if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
             return True
-        if self._fleet.awaits_trial(job, self._opened_by_job[job.id]):
+        if self._surroundings.disk_refusal(job):
             return True
-        return self._fleet.lacks_floor(job) or self._fleet.throttles.holds(job, clock)
+        return self._fleet.versions.holds(job) or self._fleet.throttles.holds(job, clock)
 
     def _open_withdrawn(self, clock: float) -> list[Open]:
         """Such rounds need no workers, so they open even in a paused job. It is reviewed again after."""
@@ -195,9 +194,8 @@ class Admission:
             withdrawn = itertools.takewhile(
                 attrgetter("is_withdrawn"), job.queue[: min(job.room, ENTRY_OPENS)]
             )
-            started = self._restarts.start_of(job, job.opened + 1, clock)
             opens += [
-                Open(job.id, started, 0, UNDECIDED, is_unscheduled=bool(job.spec.every)) for _ in withdrawn
+                Open(job.id, clock, 0, UNDECIDED, is_unscheduled=bool(job.spec.every)) for _ in withdrawn
             ]
         return opens
 
@@ -219,9 +217,8 @@ class Admission:
                 line.pop_head()
                 del self._places[job_id]
                 self._aside.add(job_id)
-            elif opening := self._open(job, choices := self._fleet.choices(job, job.spec), line, clock):
-                are_alike = len(choices) == 1 and opening.started == clock
-                count = 1 + (self._open_more(job, choices[0], line) if are_alike else 0)
+            elif opening := self._open(job, choices := self._fleet.versions.choices(job), line, clock):
+                count = 1 + (self._open_more(job, choices[0], line) if len(choices) == 1 else 0)
                 opens += [opening] * count
                 line.pop_head()
                 self._rejoin(line, job, rank, count)
@@ -251,7 +248,7 @@ class Admission:
         for tag, part, supply in parts:
             demand = self._demand.get(part.untimed, Demand())
             is_short = seats_lacking(specs[tag], supply, demand, supply.room) > 0
-            enough = min(specs[tag].fanout, supply.able) + math.ceil(line.flows[tag].turnover * QUEUE_S)
+            enough = min(specs[tag].fanout, supply.seats) + math.ceil(line.flows[tag].turnover * QUEUE_S)
             slots = rivals.ALL_SLOTS if is_short else enough
             saves = slots if line.is_saving(clock) else 0
             seats = needed_of(specs[tag], supply) if is_short or saves else 0
@@ -285,13 +282,16 @@ class Admission:
     def _is_of_line(self, claim: Claim, line: Need) -> bool:
         return claim.job in self._jobs and self._jobs[claim.job].spec.need.untimed == line
 
-    def _standing(self, job: Job, need: Need, line: Line | None, needed: int) -> tuple[list[Rival], Crowd]:
-        """The rivals that are ahead of it, and what they all may take.
+    def _standing(
+        self, job: Job, need: Need, line: Line | None, needed: int, more: tuple[int, int] = (0, 0)
+    ) -> tuple[list[Rival], Crowd]:
+        """The rivals that are ahead of it, and what they all may take, after `more` rounds and their seats.
 
         A head waits its turn only once its rivals can see its claim, by which they catch up with it.
         One whose claim was left out among many keeps its own clock near theirs.
         """
         others, spec, untried = self._rivals_of(job, need), job.spec, self._demand[need.untimed].untried
+        untried += more[1]
         if not others and line and line.stride and not self._is_seen(job, need):
             return [], UNSEEN
         if not others:
@@ -301,7 +301,7 @@ class Admission:
             rank = line.jobs[0][0]
             line.catch_up(rank, rivals.front_turn(others, spec.priority))
             if self._is_seen(job, need):
-                turn, lead = line.turn(rank), line.lead(spec)
+                turn, lead = line.turn(rank) + more[0] * spec.fanout / spec.weight, line.lead(spec)
             elif any(rival.claim.team for rival in others) and not self._is_new(job):
                 lead = line.lead(spec)
                 turn = min(line.turn(rank), rivals.last_turn(others, spec.priority) + 2 * lead)
@@ -332,7 +332,7 @@ class Admission:
         line.pass_at = clock + PASS_GAP_S * len(line.jobs)
         still_waiting = [heapq.heappop(line.jobs)]
         head = self._jobs[still_waiting[0][-1]]
-        wanted = self._fleet.choices(head, head.spec)
+        wanted = self._fleet.versions.choices(head)
         while line.jobs:
             rank, place, job_id = heapq.heappop(line.jobs)
             if self._places.get(job_id) != place:
@@ -363,7 +363,7 @@ class Admission:
             self._join(line, job)
 
     def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:
-        choices = self._fleet.choices(job, job.spec)
+        choices = self._fleet.versions.choices(job)
         choices = [need for need in choices if not any(_share_workers(need, other) for other in saved)]
         if not choices or self._stands_aside(job, clock):
             return None
@@ -372,9 +372,6 @@ class Admission:
     def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
         specs, number = _specs(job.spec), job.opened + self._opened_by_job[job.id] + 1
-        self._restarts.follow(job, choices, clock)
-        parts = [pair for need in choices for pair in _parts(need)]
-        most_open = {part: self._restarts.most_open(job, number, tag, part, clock) for tag, part in parts}
         if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
             return None
         if self._overload.holds_back(job.spec):
@@ -385,9 +382,11 @@ class Admission:
             for tag, part in _parts(need):
                 supply = self._supply(job, specs[tag], part)
                 demand = self._demand.setdefault(part.untimed, Demand())
-                wants.append((demand, min(specs[tag].fanout, supply.able)))
+                wants.append((demand, min(specs[tag].fanout, supply.seats)))
                 ahead, crowd = self._standing(job, part, line, needed_of(specs[tag], supply))
-                if open_count >= most_open[part]:
+                if open_count and (
+                    self._fleet.is_away(specs[tag], part) or are_waves_crowded(specs[tag], supply, open_count)
+                ):
                     may_open = False
                 elif ahead:
                     may_open &= has_slots_to_spare(specs[tag], supply, demand, crowd, ahead)
@@ -400,40 +399,47 @@ class Admission:
                 for demand, seats in wants:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += parts_of(job.spec)
-                live, started = self._fleet.total(need).live, self._restarts.start_of(job, number, clock)
                 self._overload.started(job.spec)
                 self._arrears.values.started(job, sum(seats for _, seats in wants))
-                self._fleet.throttles.started(job, number, started)
-                self._restarts.opened(job, started)
-                return Open(job.id, started, live, need.version)
+                self._fleet.throttles.started(job, number, clock)
+                return Open(job.id, clock, self._fleet.total(need).live, need.version)
         return None
 
     def _open_more(self, job: Job, need: Need, line: Line) -> int:
         """How many small rounds a head opens with the one that it just has: its part of those that fit."""
         spec, opened = job.spec, self._opened_by_job[job.id] + 1
         supply, demand = self._supply(job, spec, need), self._demand.get(need.untimed)
-        claims = (rival.claim for rival in self._rivals_of(job, need))  # some are for its own waiting seats
-        is_contested = any(claim.job or claim.priority > spec.priority for claim in claims)
-        is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_contested)
+        claims = [rival.claim for rival in self._rivals_of(job, need)]  # some are for its own waiting seats
+        heads = [claim for claim in claims if claim.job]
+        is_outranked = any(claim.priority > spec.priority for claim in claims)
+        has_other_teams = any(line.stride or claim.team or claim.need.team != need.team for claim in heads)
+        is_plain = spec.fanout <= SMALL_SEATS and not (spec.panel or is_outranked or has_other_teams)
         if demand is None or not is_plain:
             return 0
-        most_open = self._restarts.most_open(job, job.opened + opened + 1, "", need, self._clock)
-        if self._fleet.throttles.paces(job) or most_open < math.inf:
+        if self._fleet.throttles.paces(job) or self._fleet.is_away(spec, need):
             return 0
-        seats, room = min(spec.fanout, supply.able), (ENTRY_OPENS - self._opened) * SMALL_OPENS
+        seats, room = min(spec.fanout, supply.seats), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         left = min(len(job.queue), job.may_open, self._budgets.rounds_left(job)) - opened
         most = int(min(left, room, self._overload.bulk_openings(spec), self._arrears.values.rounds_left(job)))
 
         def is_too_many(count: int) -> bool:
             before = Demand(demand.rounds + count, demand.untried + count * seats, demand.blocked)
-            crowd = self._unheard_of(job, need, before.untried, seats)
-            fits = has_room(job, spec, supply, before, crowd, line.flows[""])
-            fits = fits and not self._fleet.awaits_trial(job, opened + count)
+            ahead, crowd = list[Rival](), self._unheard_of(job, need, before.untried, seats)
+            if heads:
+                ahead, crowd = self._standing(
+                    job, need, line, needed_of(spec, supply), (count, count * seats)
+                )
+            if ahead:
+                fits = has_slots_to_spare(spec, supply, before, crowd, ahead)
+            else:
+                fits = has_room(job, spec, supply, before, crowd, line.flows[""])
             return not fits or bool(memory_refusal(self._jobs, job, opened + count))
 
-        count = bisect.bisect_left(range(most), True, key=is_too_many)
-        if len(line.jobs) > 1 or len(self._lines) > 1:
-            count //= TURNS * max(len(line.jobs), len(self._lines))
+        sharers = max(len(line.jobs), len(self._lines), 1 + len(heads))
+        parts = TURNS * sharers if sharers > 1 else 1
+        if most < parts or is_too_many(parts - 1):
+            return 0
+        count = bisect.bisect_left(range(most), True, key=is_too_many) // parts
         demand.add(Demand(count, count * seats))
         self._opened += count / SMALL_OPENS
         if count:
@@ -445,7 +451,7 @@ class Admission:
         """Once a round has waited in vain for stalled workers, they count as overdue if its floor allows."""
         supply = self._fleet.at_hand(job.spec, need)
         if supply.stalled > supply.overdue and _ran_out_of_time(job):
-            is_spared = supply.able - supply.stalled >= spec.floor_count
+            is_spared = supply.able - supply.stalled >= spec.workers_for(spec.floor_count)
             return replace(supply, overdue=supply.stalled) if is_spared else supply
         return supply
 

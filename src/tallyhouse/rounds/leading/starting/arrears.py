@@ -10,13 +10,11 @@ from dataclasses import dataclass
 
 from tallyhouse import limits
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
+from tallyhouse.rounds.leading.starting.lag import SUSTAIN_S, bearable_s
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.mesh import round_key
 
-BEHIND_S = 0.5  # for which its work may wait,
-LOOK_SHARE = 1 / 15  # or a look this share of its deadline, since one that is overdue goes first,
-LONGEST_LOOK_S = 3.0  # up to this
 EXPLAINED_S = 3.0  # after a start was last held back, since such a job is in and out of arrears
 WINDOW_BYTES = limits.ROUND_BYTES
 BYTES_PER_S = 32 * limits.MIB  # by which a job's open rounds may grow
@@ -102,8 +100,8 @@ class Arrears:
 
     def holds(self, job: Job) -> bool:
         """Whether the job must start no round now."""
-        bearable_s = min(max(BEHIND_S, LOOK_SHARE * job.spec.deadline), LONGEST_LOOK_S)
-        is_behind = self._rounds.looks.wait_s(job.id) > bearable_s or self._has_seals_queued(job)
+        wait_s = self._rounds.looks.wait_s(job.id)
+        is_behind = wait_s > bearable_s(job.spec.deadline) or self._has_seals_queued(job)
         is_held = is_behind or job.id in self._backed_up or not self.values.rounds_left(job)
         if is_held:
             self._held_at[job.id] = self._clock
@@ -117,7 +115,7 @@ class Arrears:
 
     def _has_seals_queued(self, job: Job) -> bool:
         """One slow seal is no queue, until the job's next round could close too."""
-        if self._rounds.looks.now - self._put_off_since.get(job.id, math.inf) <= BEHIND_S:
+        if self._rounds.looks.now - self._put_off_since.get(job.id, math.inf) <= SUSTAIN_S:
             return False
         key = round_key(job.id, job.next_unsettled(job.sealed + 1))
         if (after := self._rounds.awake.get(key)) is None:

@@ -1,17 +1,19 @@
 """Keeps a job within one task for each of its workers' slots of its budget.
 
-The rest of a budget is reckoned in tasks, at the **price** that tasks have had. Two rules use that:
+A seat is dealt only while fewer tasks are **counted** than there are slots. While budget is left, those are
+the tasks that are **out**: with a worker, or waiting at a gateway. Once it is gone, a task that ends stays
+counted. So no more tasks than slots run past the budget, whatever they cost. The next leader finds that
+count in the log.
 
-- A round begins only if all its waves would fit beside the tasks that begun rounds are **owed**. This leaves
-  slack for further attempts and dearer tasks, so that open rounds can finish.
-- A seat is dealt only if it fits beside the tasks that are **out**.
+The rest only helps open rounds to finish inside that bound. A round begins if all its waves fit beside the
+tasks that begun rounds are **owed**. Near the budget they must fit the slots. Far from it, as the mean cost
+of a task shows, more may be owed, or a job with waves would leave most of its slots idle.
 """
 
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple
 
 from tallyhouse.model.notes import Amounts
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds
@@ -20,56 +22,58 @@ from tallyhouse.rounds.leading.presence.sessions import Sessions
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.notes import spent_after
+from tallyhouse.rounds.replicated.sheets import receipts
 from tallyhouse.rounds.replicated.state import Job, Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of, round_key
 
-SLACK = 2  # times the price, at which a round must fit to begin
-TRUSTED_TIMES = 8  # as many tasks as have ended, for which their price is relied on
-RECENT_TIMES = 4  # the slots, of tasks that make up a recent price
-SAMPLE_ROUNDS = 256  # about so many of a job's, whose seats are counted
+SLACK = 2  # times its tasks, that a queued input must have room for: some fail, or cost more
+TRUSTED_TIMES = 8  # as many tasks as have ended, for which their mean cost is relied on
+RECOUNTED_ROUNDS = 256  # of a job's, in one count. The others keep their last, which is no lower.
+RECALL_S = 1.0  # after a seat has moved, for which its last worker may still run it
+MOVE_S = 5.0  # for which room is kept for a seat that would have moved, as it may only just after a refusal
 ROUND_S = 50e-6  # for which a count will do, for each of those and each job
-
-
-class _Mark(NamedTuple):
-    ended: int  # tasks
-    spent: Amounts
 
 
 @dataclass(slots=True)
 class _Purse:
-    """Of one job, as of the last count, with the tasks that it has been allowed since."""
+    """Of one job, under this leader."""
 
-    begun: set[int]  # rounds, of which some may have closed
+    spent_before: Amounts
     spent: Amounts
-    dealt: int = 0  # with an estimate of earlier leaders',
-    inherited: int = 0  # of which so many had ended
-    owed: int = 0
-    out: int = 0
-    slots: int = 0
-    has_fitted: bool = True  # all that it was owed fitted its slots, as it reached its budget
-    marks: list[_Mark] = field(default_factory=list)  # the last two
+    # By begun round, the least lately counted first: its tasks that are out, and its first attempts to come.
+    tasks: dict[int, tuple[int, int]] = field(default_factory=dict)
+    out: int = 0  # in all of those
+    to_come: int = 0
+    counted: int = 0
+    ended: int = 0
+    held: dict[int, int] = field(default_factory=dict)  # by round: seats that wait for room
+    movers: dict[int, tuple[int, float]] = field(default_factory=dict)  # likewise, to move in, and until when
+    doubled: dict[int, tuple[int, float]] = field(default_factory=dict)  # and seats that two workers may have
+    is_empty: bool = False
 
-    @property
-    def ended(self) -> int:
-        """Tasks, under this leader."""
-        return max(0, self.dealt - self.inherited - self.out)
+    def note(self, key: int, out: int, to_come: int) -> None:
+        self.forget(key)
+        self.tasks[key] = out, to_come
+        self.out += out
+        self.to_come += to_come
 
-    def affords(self, budget: Amounts, unpaid: int = 0) -> float:
-        """How many more tasks, which is negative past it.
+    def forget(self, key: int) -> None:
+        out, to_come = self.tasks.pop(key, (0, 0))
+        self.out -= out
+        self.to_come -= to_come
 
-        `unpaid` ones may have yet to spend. But some do so as they start, so the first to end prove little.
-        """
-        most = math.inf
-        for name, amount in budget.items():
-            spent, marks = self.spent.get(name, 0), (_Mark(0, {}), *self.marks[:1])
-            since = [(spent - then.get(name, 0), self.dealt - ended) for ended, then in marks]
-            if price := max(
-                paid / max(1, min(tasks, self.slots) / 2, tasks - unpaid) for paid, tasks in since
-            ):
-                most = min(most, (amount - spent) / price)
-        return most
+    def owed_room(self, budget: Amounts, slots: int, slack: int) -> float:
+        """How many more tasks begun rounds may be owed."""
+        most = float(slots)
+        if self.ended and not self.is_empty:
+            affordable = math.inf
+            for name, amount in budget.items():
+                if paid := self.spent.get(name, 0) - self.spent_before.get(name, 0):
+                    affordable = min(affordable, self.ended * (amount - self.spent[name]) / paid)
+            most = min((slots + affordable) / slack, slots + TRUSTED_TIMES * self.ended)
+        return most - self.counted - self.to_come
 
 
 class Budgets:
@@ -80,124 +84,160 @@ class Budgets:
         self._good_until = -math.inf
 
     def count(self, entry: Entry) -> None:
-        """Call it once the entry has its results and notes."""
+        """Call it once the entry has its results and notes, and before any seat is dealt."""
+        jobs, notes = self._jobs, defaultdict(list)
+        for each in entry.notes:
+            if each.note.spent and jobs[job_of(each.key)].spec.budget:
+                notes[job_of(each.key)].append(each)
+        for job_id, theirs in notes.items():
+            self._follow_spend(jobs[job_id], spent_after(jobs[job_id], theirs))
         if entry.clock < self._good_until or not self._purses:
             return
-        jobs, notes, self._good_until = self._jobs, defaultdict(list), entry.clock
-        for each in entry.notes:
-            if each.note.spent:
-                notes[job_of(each.key)].append(each)
+        self._good_until = entry.clock
         self._purses = {id: each for id, each in self._purses.items() if id in jobs and jobs[id].spec.budget}
         for job_id, purse in self._purses.items():
-            purse.spent = spent_after(jobs[job_id], notes[job_id])
-            self._count(jobs[job_id], purse)
-            self._good_until += ROUND_S * (1 + min(len(purse.begun), SAMPLE_ROUNDS))
+            if job_id not in notes:
+                self._follow_spend(jobs[job_id], jobs[job_id].spent)  # its budget may have changed
+            self._recount(jobs[job_id], purse, entry.clock)
+            self._good_until += ROUND_S * (1 + min(len(purse.tasks), RECOUNTED_ROUNDS))
+
+    def unlogged(self) -> dict[int, int]:
+        """For `Entry.past_budget`, once the entry's seats are dealt."""
+        counts = {
+            id: purse.counted * purse.is_empty for id, purse in self._purses.items() if id in self._jobs
+        }
+        return {id: count for id, count in counts.items() if count != self._jobs[id].past_budget}
 
     def rounds_left(self, job: Job) -> float:
         """How many more may begin. One with no workers costs nothing yet."""
         if not job.spec.budget or not (supply := self._fleet.total(job.spec.need)).able:
             return math.inf
-        purse, room = self._purse(job), float(supply.slots)
-        if trusted := _trusted(job, purse):
-            at_price = (room + purse.affords(job.spec.budget, purse.out)) / SLACK
-            room = min(at_price, room + trusted)
-        is_idle = not purse.owed and purse.affords(job.spec.budget) > 0
-        return max(is_idle, (room - purse.owed) // min(job.spec.fanout, supply.able))
+        purse, spec = self._purse(job), job.spec
+        if purse.is_empty:
+            return 0
+        whole, first = (
+            min(spec.fanout, supply.seats),
+            min(spec.wave or spec.fanout, spec.fanout, supply.seats),
+        )
+        finishing = purse.owed_room(job.spec.budget, supply.slots, SLACK) // whole
+        is_idle = not (purse.counted or purse.to_come)
+        return max(is_idle, min(finishing, self._room(job, purse) // first))
 
-    def can_run(self, job: Job) -> bool:
-        """Whether one that has opened already may begin. Its deadline runs, so no slack is kept."""
+    def has_room(self, job: Job, tasks: int) -> bool:
+        """For so many of rounds that have yet to begin."""
+        return not job.spec.budget or tasks <= self._room(job, self._purse(job))
+
+    def can_finish(self, job: Job) -> bool:
+        """Whether a round that has opened already may begin. Its deadline runs, so no slack is kept."""
         if not job.spec.budget or not (supply := self._fleet.total(job.spec.need)).able:
             return True
-        purse = self._purse(job)
-        if purse.owed >= supply.slots + _trusted(job, purse):
-            return False
-        room = supply.slots + purse.affords(job.spec.budget, purse.out)
-        return purse.owed + min(job.spec.fanout, supply.able) <= room
+        return min(job.spec.fanout, supply.seats) <= self._purse(job).owed_room(
+            job.spec.budget, supply.slots, 1
+        )
 
-    def promise(self, job: Job, rounds: list[Round], tasks: int) -> None:
-        """These rounds may have so many more between them."""
+    def promise(self, job: Job, round_: Round, tasks: int) -> None:
+        """It may have so many more."""
         if job.spec.budget and tasks:
             purse = self._purse(job)
-            purse.begun.update(round_.key for round_ in rounds)
-            purse.owed += tasks
-            purse.has_fitted &= purse.owed <= self._fleet.total(job.spec.need).slots
+            out, to_come = purse.tasks.get(round_.key, (0, 0))
+            purse.note(round_.key, out, to_come + tasks)
 
     def affordable(self, open_round: OpenRound, seats: Bitmap) -> Bitmap:
-        """Those of these that may be dealt now."""
-        job = self._jobs[job_of(open_round.round.key)]
-        if not (job.spec.budget and seats):
+        """Those of these that may be dealt now. Its round gets another look when there is room for more."""
+        key = open_round.round.key
+        if not (job := self._jobs[job_of(key)]).spec.budget:
             return seats
-        purse, slots = self._purse(job), self._fleet.total(job.spec.need).slots
-        owed = seats & ~open_round.seats.attempts.offered if purse.has_fitted else 0
-        room = min(slots + purse.affords(job.spec.budget) - purse.out, seats.bit_count())
-        return owed | bitmaps.lowest(seats & ~owed, max(0, round(room) - owed.bit_count()))
+        purse, allowed = self._purse(job), bitmaps.lowest(seats, self._room_for(job, open_round))
+        if allowed == seats:
+            purse.held.pop(key, None)
+        else:
+            purse.held[key] = (seats & ~allowed).bit_count()
+        return allowed
+
+    def movable(self, open_round: OpenRound, dealing: int, seats: Bitmap, clock: float) -> Bitmap:
+        """Those of these that may have second workers, beside so many other seats that are being dealt."""
+        key = open_round.round.key
+        if not (seats and (job := self._jobs[job_of(key)]).spec.budget):
+            return seats
+        purse = self._purse(job)
+        allowed = bitmaps.lowest(
+            seats, 0 if purse.is_empty else max(0, self._room_for(job, open_round) - dealing)
+        )
+        purse.movers[key] = (seats & ~allowed).bit_count(), clock + MOVE_S
+        return allowed
 
     def dealt(self, round_: Round, tasks: int) -> None:
-        if (job := self._jobs[job_of(round_.key)]).spec.budget:
+        if tasks and (job := self._jobs[job_of(round_.key)]).spec.budget:
             purse = self._purse(job)
-            purse.dealt, purse.out = purse.dealt + tasks, purse.out + tasks
+            out, to_come = purse.tasks.get(round_.key, (0, 0))
+            purse.note(round_.key, out + tasks, max(0, to_come - tasks))
+            purse.counted += tasks
+
+    def _room(self, job: Job, purse: _Purse) -> int:
+        """The seats of begun rounds go first."""
+        waiting = sum(purse.held.values()) + sum(seats for seats, _ in purse.movers.values())
+        return self._fleet.total(job.spec.need).slots - purse.counted - waiting
+
+    def _room_for(self, job: Job, open_round: OpenRound) -> int:
+        """It may have opened for other workers than its job now needs."""
+        slots = max(self._fleet.total(need).slots for need in (job.spec.need, open_round.need))
+        return max(0, slots - self._purse(job).counted)
 
     def _purse(self, job: Job) -> _Purse:
+        """A new one takes every seat for out that the log has no result for."""
         if job.id not in self._purses:
+            purse = self._purses[job.id] = _Purse(job.spent, job.spent, is_empty=bool(job.over_budget))
             keys = range(round_key(job.id, job.sealed + 1), round_key(job.id, job.opened + 1))
-            purse = self._purses[job.id] = _Purse(dict.keys(self._jobs.open) & keys, job.spent)
-            purse.begun -= {round_.key for round_ in self._machine.just_opened}  # which are yet to be dealt
-            sample, step = _sample(purse.begun)
-            purse.dealt = _graded(job) * min(job.spec.wave or job.spec.fanout, job.spec.fanout)
-            purse.dealt += step * sum(_logged_tasks(self._jobs.open[key]) for key in sample)
-            self._count(job, purse)
-            purse.has_fitted = purse.owed <= self._fleet.total(job.spec.need).slots
-            purse.inherited = purse.dealt - purse.out
+            undealt = {round_.key for round_ in self._machine.just_opened}
+            for key in sorted((dict.keys(self._jobs.open) & keys) - undealt):
+                purse.note(key, *self._logged_tasks(key))
+            purse.counted = (purse.is_empty and job.past_budget) or purse.out
         return self._purses[job.id]
 
-    def _count(self, job: Job, purse: _Purse) -> None:
-        supply = self._fleet.total(job.spec.need)
-        purse.slots = supply.slots
-        purse.begun &= dict.keys(self._jobs.open)
-        (sample, step), purse.owed, purse.out = _sample(purse.begun), 0, 0
-        for key in sample:
-            out, to_come = self._tasks_of(key, supply.able)
-            purse.out, purse.owed = purse.out + step * out, purse.owed + step * (out + to_come)
-        if purse.affords(job.spec.budget or {}) > 0:
-            purse.has_fitted = purse.owed <= supply.slots
-        if not purse.marks or purse.dealt > purse.marks[-1].ended + RECENT_TIMES * max(
-            supply.slots, purse.out
-        ):
-            purse.marks = [*purse.marks[-1:], _Mark(purse.dealt - purse.out, purse.spent)]
+    def _follow_spend(self, job: Job, spent: Amounts) -> None:
+        purse, budget = self._purse(job), job.spec.budget or {}
+        purse.spent = spent
+        purse.is_empty = any(spent.get(name, 0) >= most for name, most in budget.items())
+
+    def _recount(self, job: Job, purse: _Purse, clock: float) -> None:
+        supply, before = self._fleet.total(job.spec.need), purse.out
+        for key in purse.tasks.keys() - dict.keys(self._jobs.open):
+            purse.forget(key)
+        for key in list(islice(purse.tasks, RECOUNTED_ROUNDS)):
+            purse.note(key, *self._tasks_of(key, supply.seats))
+            if (open_round := self._rounds.awake.get(key)) and open_round.seats.attempts.doubled:
+                doubled = open_round.seats.attempts.doubled.bit_count()
+                purse.doubled[key] = max(doubled, purse.doubled.get(key, (0, 0))[0]), clock + RECALL_S
+        for counts in purse.doubled, purse.movers:
+            for key in [key for key, (_, until) in counts.items() if until < clock or key not in purse.tasks]:
+                del counts[key]
+        if not self._sessions.outlook.taking_over:
+            purse.ended += max(0, before - purse.out)
+        if not purse.is_empty:
+            purse.counted = purse.out + sum(seats for seats, _ in purse.doubled.values())
+        purse.held = {key: seats for key, seats in purse.held.items() if key in self._rounds.awake}
+        self._rounds.touch(list(islice(purse.held, max(0, supply.slots - purse.counted))))
 
     def _tasks_of(self, key: int, able: int) -> tuple[int, int]:
         """Those that are out, and the first attempts that are to come."""
         if quiet := self._rounds.quiet.get(key):
             return (quiet.bundle.seats & ~quiet.fresh).bit_count(), 0
         round_, open_round = self._jobs.open[key], self._rounds.awake.get(key)
-        most = max(round_.spec.fanout, round_.most_seats)
         if open_round is None:  # it has yet to be taken over
-            return 0, min(most, round_.eligible)
+            return self._logged_tasks(key)
         seen = open_round.seats.evidence(self._sessions.outlook)
         answered = seen.fresh | seen.failed & ~seen.retried
         out = (seen.running | seen.queued | seen.doubted | seen.awaited) & ~answered
         dealt = seen.offered | seen.queued | answered
+        most = max(round_.spec.fanout, round_.most_seats)
         allowed = (open_round.admitted or (dealt and ~seen.seats)) & bitmaps.every(most)
         return out.bit_count(), min((allowed & ~dealt).bit_count(), able)
 
-
-def _trusted(job: Job, purse: _Purse) -> int:
-    """How many tasks beyond its slots it may be owed. Those that ended unanswered show no price."""
-    return TRUSTED_TIMES * purse.ended if purse.spent or _graded(job) else 0
-
-
-def _sample(keys: set[int]) -> tuple[list[int], int]:
-    """With how many each stands for."""
-    step = len(keys) // SAMPLE_ROUNDS or 1
-    return list(islice(keys, 0, None, step)), step
-
-
-def _logged_tasks(round_: Round) -> int:
-    if not round_.seats:
-        return min(round_.spec.fanout, round_.eligible)
-    unsent, *repeated = map(bitmaps.unpack, [round_.seat_log.unsent, *round_.seat_log.offers])
-    return round_.spec.fanout - unsent.bit_count() + sum(seats.bit_count() for seats in repeated)
-
-
-def _graded(job: Job) -> int:
-    return max(0, job.settled - job.short - job.withdrawn)
+    def _logged_tasks(self, key: int) -> tuple[int, int]:
+        """The most of each that the log allows."""
+        round_ = self._jobs.open[key]
+        dealt = min(round_.spec.fanout, round_.eligible * round_.spec.seats_per_worker)
+        if round_.seats:
+            dealt = round_.spec.fanout - bitmaps.unpack(round_.seat_log.unsent).bit_count()
+        later = max(0, round_.most_seats - round_.spec.fanout) if dealt else 0
+        return max(0, dealt - receipts(self._machine.sheets[key])), later

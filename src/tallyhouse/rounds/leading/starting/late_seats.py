@@ -37,24 +37,26 @@ class LateSeats:
         self._lines: dict[tuple[int, Need], _Line] = {}
         self._unseen: set[int] = set()  # rounds with seats let go since their last look
 
-    def may_begin(self, round_: Round) -> bool:
-        """For a new one. A periodic or restored round opens whatever its job is owed."""
+    def may_begin(self, round_: Round, tasks: int) -> bool:
+        """With others like it. A periodic or restored round opens whatever its job is owed."""
         job = self._jobs[job_of(round_.key)]
         has_waited = round_.spec.every is None and round_.number > job.had_opened
-        return has_waited or self._budgets.can_run(job)
+        return self._budgets.has_room(job, tasks) and (has_waited or self._budgets.can_finish(job))
 
     def start(self, open_round: OpenRound, seats: Bitmap, rounds: list[Round], clock: float) -> Bitmap:
         """These seats of new rounds that are alike have workers. Returns those to deal at once."""
         job = self._jobs[job_of(open_round.round.key)]
         if not rounds:
             return 0
-        if _could_not_finish(job, open_round, seats) or not self.may_begin(open_round.round):
+        tasks = seats.bit_count() * len(rounds)
+        if _could_not_finish(job, open_round, seats) or not self.may_begin(open_round.round, tasks):
             open_round.admitted = 0
             return seats & ~self.hold(open_round, seats)
         _admit(open_round, seats)
-        self._fleet.throttles.rates.dealt(job, seats.bit_count() * len(rounds), clock)
-        self._budgets.promise(job, rounds, _with_later_waves(open_round, seats) * len(rounds))
-        self._budgets.dealt(open_round.round, seats.bit_count() * len(rounds))
+        self._fleet.throttles.rates.dealt(job, tasks, clock)
+        for round_ in rounds if job.spec.budget else ():
+            self._budgets.promise(job, round_, _with_later_waves(open_round, seats))
+            self._budgets.dealt(round_, seats.bit_count())
         return seats
 
     def hold(self, open_round: OpenRound, seats: Bitmap) -> Bitmap:
@@ -88,7 +90,7 @@ class LateSeats:
         }
 
     def _holds_queue(self, line: _Line) -> bool:
-        """The job's next inputs wait behind held seats. For missing workers, see restarts.py."""
+        """The job's next inputs wait behind held seats, but a single submit not for missing workers."""
         if not (line.order and (first := self._rounds.awake.get(line.order[0][1]))):
             return False
         return _reaches_floor(first, first.admitted | line.held[first.round.key])
@@ -109,7 +111,7 @@ class LateSeats:
                 line.given += wanted
                 unplaced += wanted
                 rates.dealt_late(job, _with_later_waves(open_round, seats), clock)
-                self._budgets.promise(job, [open_round.round], _with_later_waves(open_round, seats))
+                self._budgets.promise(job, open_round.round, _with_later_waves(open_round, seats))
                 self._unseen.add(key)
                 self._rounds.touch([key])
             del line.held[heapq.heappop(line.order)[1]]
@@ -118,10 +120,8 @@ class LateSeats:
         seats = line.held[open_round.round.key]
         if not open_round.admitted:
             round_, budgets = open_round.round, self._budgets
-            had_workers = round_.eligible >= round_.spec.floor_count
-            fits = (
-                budgets.can_run(job) if had_workers else not job.over_budget and budgets.rounds_left(job) > 0
-            )
+            had_workers = round_.eligible >= round_.spec.workers_for(round_.spec.floor_count)
+            fits = budgets.can_finish(job) if had_workers else budgets.rounds_left(job) > 0
             return fits and not _could_not_finish(job, open_round, seats)
         wanted = _by_need(open_round, seats).items()
         return not job.over_budget or all(line.given[need] + n <= self._slots(need) for need, n in wanted)

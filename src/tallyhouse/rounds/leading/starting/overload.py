@@ -86,13 +86,13 @@ class Overload:
     def lag_s(self) -> float:
         return self.lag.seconds
 
-    def follow(self, waited_s: float, clock: float, silent_s: float = 0.0) -> None:
-        """Most gateways have been silent for `silent_s`."""
+    def follow(self, waited_s: float, clock: float, silent_s: float = 0.0, turn_s: float = 0.0) -> None:
+        """Work has waited in most gateways, they have been silent, and a job has waited its turn, so long."""
         held = self._inputs_held_at.items()
         self._inputs_held_at = {priority: at for priority, at in held if at == self._looked}
         is_wanted = bool(self._inputs_held_at) or self._waiting > -math.inf or self._held_at == self._looked
         elapsed_s, self._looked, self._waiting = clock - self._looked, clock, -math.inf
-        self.lag.follow(waited_s, silent_s, elapsed_s)
+        self.lag.follow(waited_s, turn_s, silent_s, elapsed_s)
         fading = math.exp(-elapsed_s / RECENT_S)
         self._sealed, self._asked = self._sealed * fading, self._asked * fading
         self._scheduled *= fading
@@ -120,7 +120,8 @@ class Overload:
         if late_s < -AHEAD_S and self.is_strained:
             return -AHEAD_S - late_s
         if not self.is_on:
-            return 0.0 if self.lag.is_pressing and late_s < min(STOP_S, spec.deadline / 3) else None
+            most_s = min(STOP_S * self.lag.urgency, spec.deadline / 3)
+            return 0.0 if self.lag.is_pressing and late_s < most_s else None
         if self._fits(spec) or late_s >= 0:
             return None
         self._waiting = max(self._waiting, spec.priority)

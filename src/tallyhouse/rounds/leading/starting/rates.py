@@ -89,14 +89,15 @@ class Rates:
         return meters[job.id]
 
     def _last_starts(self, job: Job, clock: float) -> list[tuple[float, int, int]]:
-        """Those of the last second, or else the very last, each with its seats and its live workers."""
+        """Those of the last second, or else the very last, with their seats and those that had workers."""
         starts: list[tuple[float, int, int]] = []
         for number in range(job.opened, 0, -1):
             round_ = self._machine.rounds.get(round_key(job.id, number))
             if round_ is None or (starts and round_.started <= clock - 1):
                 break
             if not round_.asked.is_withdrawn:
-                starts.append((round_.started, job.spec.fanout, round_.eligible))
+                places = round_.eligible * job.spec.seats_per_worker
+                starts.append((round_.started, job.spec.fanout, places))
         if job.opened and not starts:  # in a job with no period, `next_start` is left at the last one
             starts.append((min(clock, job.next_start), job.spec.fanout, job.spec.fanout))
         return starts[::-1]

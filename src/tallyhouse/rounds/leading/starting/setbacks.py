@@ -1,4 +1,4 @@
-"""Which versions have been failing a job, so that a broken one does not attract its rounds.
+"""Which versions have been failing a job, so that a broken one does not attract its periodic rounds.
 
 A version that fails at once always has the most free slots. So a round that it lets down counts against it as
 soon as that shows, without waiting for the seal, which comes only after the job's earlier rounds.
@@ -22,7 +22,6 @@ MOST_COUNTED = 7  # up to about ten minutes
 class _Run:
     """A version's bad rounds since its last good one."""
 
-    submitted: int  # the job's highest round, as the first went bad
     rounds: set[int] = field(default_factory=set)
     rests_until: float = 0.0
 
@@ -33,7 +32,7 @@ class Setbacks:
         self._runs: dict[int, dict[str | None, _Run]] = {}  # by job and version
         for job in jobs.values():
             for each in job.failing:  # as one bad round, since the log does not say which were bad inputs
-                run = _Run(each.submitted, {0}, each.at + FIRST_REST_S)
+                run = _Run({0}, each.at + FIRST_REST_S)
                 self._runs.setdefault(job.id, {})[each.version] = run
 
     def note(self, round_: Round, labels: Labels, clock: float) -> None:
@@ -55,20 +54,10 @@ class Setbacks:
         fewest = min((resting.get(need.version, 0) for need in needs), default=0)
         return [need for need in needs if resting.get(need.version, 0) == fewest]
 
-    def has_failed_since_before(self, job_id: int, version: str | None, number: int) -> bool:
-        """Whether its rounds have all gone bad, starting before the one of this number was submitted."""
-        run = self._runs.get(job_id, {}).get(version)
-        return run is not None and run.submitted < number
-
-    def is_broken(self, job_id: int, version: str | None, clock: float) -> bool:
-        """Whether it has failed too many rounds in a row for a few bad inputs to be the likely cause."""
-        run = self._runs.get(job_id, {}).get(version)
-        return run is not None and len(run.rounds) == MOST_COUNTED and clock < run.rests_until
-
     def _count(self, job_id: int, round_: Round, clock: float) -> None:
         if job_id not in self._runs:
             self._runs = {other: runs for other, runs in self._runs.items() if other in self._jobs}
-        run = self._runs.setdefault(job_id, {}).setdefault(round_.version, _Run(self._jobs[job_id].submitted))
+        run = self._runs.setdefault(job_id, {}).setdefault(round_.version, _Run())
         if len(run.rounds) < MOST_COUNTED:
             run.rounds.add(round_.number)
         run.rests_until = clock + FIRST_REST_S * 2 ** (len(run.rounds) - 1)

@@ -37,18 +37,39 @@ class Flow:
 
 
 def needed_of(spec: JobSpec, supply: Supply) -> int:
-    seats = min(spec.fanout, supply.able)
+    seats = min(spec.fanout, supply.seats_at_once)
     return min(seats, spec.quorum_count(seats))
+
+
+def _takes_turns(spec: JobSpec, supply: Supply) -> bool:
+    """Whether a round's workers have fewer slots than seats of it, as can be with `seats_per_worker`."""
+    return min(spec.fanout, supply.seats) > supply.seats_at_once
+
+
+def are_waves_crowded(spec: JobSpec, supply: Supply, open_count: int) -> bool:
+    """Whether one more round's waves would wait for slots. Those look free between two waves."""
+    if spec.wave is None or not _takes_turns(spec, supply):
+        return False
+    return (open_count + 1) * spec.wave > supply.seats_at_once
+
+
+def _workers_to_spare(spec: JobSpec, supply: Supply) -> int:
+    return supply.able - math.ceil(needed_of(spec, supply) * supply.able / max(1, supply.seats_at_once))
 
 
 def seats_lacking(spec: JobSpec, supply: Supply, demand: Demand, room: Sequence[int]) -> float:
     """A stalled worker's slot is room for one round, and not for each of a backlog in turn.
 
     But a round that cannot do without overdue workers would be waiting for them, and so has their slots.
+
+    Where a round's seats must take turns, each slot that comes free is for a blocked one. Taking it as room
+    would start a whole round for every turn.
     """
     needed = needed_of(spec, supply)
-    indispensable = max(0, needed - (supply.able - supply.overdue))
-    spoken_for = min(demand.blocked, supply.stalled - indispensable)
+    indispensable = max(0, needed - (supply.seats_at_once - supply.overdue))
+    spoken_for = demand.blocked
+    if not _takes_turns(spec, supply):
+        spoken_for = min(spoken_for, supply.stalled - indispensable)
     return demand.untried + spoken_for + needed - _room_at(demand.rounds + 1, room)
 
 
@@ -91,14 +112,14 @@ def has_room(
 
     A slot that has just come free is reported as room, though a blocked seat is about to take it.
     """
-    seats, queue = min(spec.fanout, supply.able), flow.turnover * QUEUE_S if flow else 0.0
+    seats, queue = min(spec.fanout, supply.seats_at_once), flow.turnover * QUEUE_S if flow else 0.0
     taken = crowd.taking + min(crowd.blocked, queue + supply.stalled)
     if not seats or _lacking_beside(taken, spec, supply, demand) <= 0:
         return True
     waiting = demand.blocked + crowd.blocked + _lacking_beside(crowd.wanting, spec, supply, demand)
-    if flow is None or waiting > max(seats, min(supply.able, queue)):
+    if flow is None or waiting > max(seats, min(supply.seats_at_once, queue)):
         return False
-    spare = supply.able - needed_of(spec, supply)
+    spare = _workers_to_spare(spec, supply)
     return has_spare_time(job) and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare
 
 
@@ -110,7 +131,7 @@ def has_waited_enough(
         flow.turn_at = flow.head_since = math.inf
         return False
     needed = needed_of(spec, supply)
-    spare = supply.able - needed
+    spare = _workers_to_spare(spec, supply)
     queued = demand.blocked + demand.untried + crowd.blocked + crowd.wanting
     flow.turn_at = min(flow.turn_at, flow.taken + queued + needed)
     flow.head_since = min(flow.head_since, clock)

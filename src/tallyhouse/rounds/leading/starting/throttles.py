@@ -1,6 +1,7 @@
 """Holds submitted inputs to their job's `rate`, and to its throttle, and says why.
 
 A job has a throttle only from its first trouble. Its rate is logged, and a new leader goes on at that.
+An outage of the store needs no probes, which use up inputs, since the leader's node watches the store itself.
 """
 
 import bisect
@@ -17,25 +18,35 @@ from tallyhouse.rounds.leading.quiet import QuietRound
 from tallyhouse.rounds.leading.starting.bad_inputs import BadInputs
 from tallyhouse.rounds.leading.starting.rates import Rates
 from tallyhouse.rounds.leading.starting.throttle import Throttle, is_most
+from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.text import counted, printable
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.mesh import job_of, round_key
+from tallyhouse.wire.objects import OUTAGE
 
 FORGET_S = 60.0  # after which an unused throttle is dropped
+STORE_WAIT_S = 300.0  # after which a job tries the store again, as only the leader's node may have lost it
 MESSAGE_CHARS = 300
-TRIAL_ROUNDS = 16  # in which a version may fail before its job slows down, as many as `map` tries it with
+TRIAL_ROUNDS = 16  # in which a version may fail before its job slows down
 _TRACEBACK_LINES = " ", "Traceback (", "During handling of", "The above exception", "The deadline left"
 
 
 class Throttles:
     def __init__(
-        self, machine: Machine, served: Callable[[Job], list[str | None]], bad_inputs: BadInputs
+        self,
+        machine: Machine,
+        served: Callable[[Job], list[str | None]],
+        bad_inputs: BadInputs,
+        surroundings: Surroundings,
     ) -> None:
         """`served` gives the versions that a job could use."""
         self._machine, self._served, self._bad_inputs = machine, served, bad_inputs
         self._by_job: dict[int, Throttle] = {}
+        self._surroundings = surroundings
+        self._missed_store: dict[int, float] = {}  # by job: when a task last could not reach it
+        self._alarm_at = math.inf  # when this leader first saw the store's present alarm
         self.rates = Rates(machine)
         self.behind: set[int] = set()  # jobs whose open rounds have seats held back: see late_seats.py
         self._trials: dict[tuple[int, str | None], set[int]] = {}  # failed rounds, by job and version
@@ -61,7 +72,7 @@ class Throttles:
 
     def holds(self, job: Job, clock: float) -> bool:
         """Whether the job's next input must wait."""
-        if job.id in self.behind or self.rates.holds(job, clock):
+        if job.id in self.behind or self.rates.holds(job, clock) or self._awaits_store(job, clock):
             return True
         return job.id in self._by_job and self._by_job[job.id].holds(clock)
 
@@ -126,6 +137,8 @@ class Throttles:
 
     def explain(self, job: Job) -> str:
         """Why its inputs wait, if that is for its throttle or its rate. Otherwise ""."""
+        if job.queue and self._awaits_store(job, self._machine.clock):
+            return f"its queue waits for the store: {self._surroundings.store_alarm}"
         is_at_rate = job.queue and self.rates.holds(job, self._machine.clock)
         throttle, open_rounds = self._by_job.get(job.id), range(job.sealed + 1, job.opened + 1)
         is_felt = throttle and (job.queue or any(map(throttle.had_trouble, open_rounds)))
@@ -133,11 +146,24 @@ class Throttles:
         return slowdown or (job.spec.rate_limit if is_at_rate else "")
 
     def tidy(self, clock: float) -> None:
+        self._alarm_at = min(self._alarm_at, clock) if self._surroundings.store_alarm else math.inf
         if clock >= self._tidied_at + FORGET_S:
             self._tidied_at, unused_at = clock, clock - FORGET_S
             self._by_job = {id: each for id, each in self._by_job.items() if each.active_at > unused_at}
             self.rates.tidy(unused_at)
+            self._missed_store = {
+                id: at for id, at in self._missed_store.items() if clock < at + STORE_WAIT_S
+            }
             self._trials = {name: rounds for name, rounds in self._trials.items() if name[0] in self._by_job}
+
+    def _awaits_store(self, job: Job, clock: float) -> bool:
+        """A backlog with stored objects need not spend an input to learn that it cannot reach them."""
+        if not self._surroundings.store_alarm:
+            return False
+        since = self._missed_store.get(job.id, -math.inf)
+        if job.objects and job.queue and not job.queue[0].is_single:
+            since = max(since, self._alarm_at)
+        return clock < since + STORE_WAIT_S
 
     def _is_on_trial(self, open_round: OpenRound) -> bool:
         """Whether its version may just be broken. The cure is then another version: see setbacks.py.
@@ -158,6 +184,8 @@ class Throttles:
         throttle = self._throttle(self._machine.jobs[job_of(open_round.round.key)])
         throttle.note_trouble(open_round.round.number, _parts(open_round), refused, failed, clock)
         throttle.error = error or throttle.error
+        if OUTAGE.encode() in (error if isinstance(error, bytes) else error.encode()):
+            self._missed_store[job_of(open_round.round.key)] = clock
 
     def _throttle(self, job: Job) -> Throttle:
         if job.id not in self._by_job:

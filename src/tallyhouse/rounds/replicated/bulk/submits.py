@@ -13,8 +13,9 @@ from tallyhouse.rounds.replicated.inputs import LABEL_COPIES
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.stamps import EVERY_INPUT
 from tallyhouse.rounds.replicated.state import Job, Queued
-from tallyhouse.rounds.replicated.versions import unchosen
+from tallyhouse.rounds.replicated.versions import binding, unchosen
 from tallyhouse.wire.calls import Submit
+from tallyhouse.wire.objects import has_references
 
 _COLUMNS = "key", "input", "request", "input_hash"
 _shared = attrgetter(*(name for name in Submit.__struct_fields__ if name not in _COLUMNS))
@@ -49,8 +50,10 @@ def all_fit(jobs: Jobs, batch: NewKeys, labels: list[bytes]) -> bool:
         and job.retired_place <= batch.like.checked
         and "".join(batch.keys).isprintable()
         and len(job.queue) + len(labels) <= limits.QUEUED_INPUTS
+        and job.submitted + len(labels) <= limits.ROUNDS
         and not jobs.held.refusal(job, _cost(jobs, batch, labels))
         and job.labels.keys().isdisjoint(labels)
+        and not has_references(b"".join(batch.inputs))
     )
 
 
@@ -58,9 +61,10 @@ def queue_all(jobs: Jobs, job: Job, batch: NewKeys, labels: list[bytes]) -> rang
     """For those that `all_fit`. Returns their rounds."""
     call, first = batch.like.call, job.submitted + 1
     version = unchosen.join(job, call, jobs.format)
-    shared = version, (), False, (call.owner,) if call.owner else (), False, call.meta or None
+    shared = version, (), False, (call.owner,) if call.owner else (), False, call.meta or None, None
+    kind = binding.kind_of(job, call, jobs.format)
     columns = batch.inputs, batch.keys, labels, batch.requests, batch.hashes
-    job.queue += map(Queued, *columns, *map(repeat, shared))
+    job.queue += map(Queued, *columns, *map(repeat, shared + kind))
     job.labels.update(zip(labels, zip(count(first), batch.hashes), strict=True))
     jobs.held.add(job.id, _cost(jobs, batch, labels))
     jobs.unopened_bytes += sum(map(len, batch.inputs))

@@ -4,17 +4,22 @@ import math
 from functools import cached_property
 
 from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.machine import Machine
+from tallyhouse.rounds.replicated.keeping import trims
 from tallyhouse.rounds.replicated.pages import SEALED_WITHIN_S
-from tallyhouse.wire.history import DROP, Keeping, Record
+from tallyhouse.rounds.replicated.parts.held import held_decoder
+from tallyhouse.rounds.replicated.shard_state import ShardState
+from tallyhouse.wire.history import DROP, JOB_BYTES, Keeping, Record, Trimmed
 from tallyhouse.wire.mesh import round_key
 
 
 class Retention(Keeping):
     """For one read or one sweep. Another thread may ask, as a job gets a stretch before its rounds seal."""
 
-    def __init__(self, machine: Machine) -> None:
-        self._machine = machine
+    def __init__(self, machine: ShardState, is_sweep: bool = False) -> None:
+        self._machine, self._is_sweep = machine, is_sweep
+
+    def for_sweep(self) -> "Retention":
+        return Retention(self._machine, is_sweep=True)
 
     def expiry(self, record: Record) -> float:
         if record.drops_a_job:
@@ -22,6 +27,17 @@ class Retention(Keeping):
         if record.seq > self._machine.seq:  # this state cannot say
             return math.inf
         return max(record.expires, self._needed_until(record))
+
+    def is_trimmed(self, record: Record, now: float) -> bool:
+        job = self._machine.jobs.get(int.from_bytes(record.key[:JOB_BYTES]))
+        return job is not None and bool(job.trims) and trims.covers(job, record, now)
+
+    def slimmed(self, record: Record) -> bytes:
+        job = self._machine.jobs.get(int.from_bytes(record.key[:JOB_BYTES]))
+        return trims.slimmed(job, record) if job else record.body
+
+    def trimmed(self, now: float) -> list[Trimmed]:
+        return [trims.to_delete(job, now) for job in list(self._machine.jobs.values()) if job.trims]
 
     def still_needs(self, order: Record, now: float) -> bool:
         key = order.key.removeprefix(DROP)
@@ -37,19 +53,30 @@ class Retention(Keeping):
             )
         if (job := self._machine.jobs.get(records.job_of(key) or 0)) is None:
             return -math.inf
-        match kind := key[4:5]:
+        kind, followed = key[4:5], job.followed
+        if followed and (kind in b"fi" or (kind == b"s" and self._is_sweep)):
+            number = int.from_bytes(key[5:9])
+            return max(followed.lingers_until(number), job.needs_until(number))
+        match kind:
             case b"i" if not job.has_settled(int.from_bytes(key[5:9])):
                 return math.inf
-            case b"s" | b"q" | b"d" | b"p":
+            case b"s" | b"q" | b"d" | b"p" | b"m" | b"c" | b"e" | b"a" | b"t":
                 may_hold_result = key == record.key and job.spec.aggregate.grows
                 is_of_list = kind == b"d" or (kind == b"p" and not may_hold_result)
                 return job.needs_until(int.from_bytes(key[5:9]), is_of_list)
-            case b"k" | b"o" if not (job.early or job.stretches):
+            case b"b":
+                number = held_decoder.decode(record.body).round
+                lingers = followed.lingers_until(number) if followed and self._is_sweep else -math.inf
+                return max(lingers, job.needs_until(number))
+            case b"o" if followed:  # a follower's seals may outlast its source's
+                return math.inf
+            case b"k" | b"o" if not (job.early or job.stretches or followed):
                 return -math.inf
             case b"k" | b"o" if not record.body:  # it is in a large pack, and must be read to be judged
                 return math.inf
             case b"k":
-                return job.needs_until(records.label_decoder.decode(record.body).round)
+                number = records.label_decoder.decode(record.body).round
+                return math.inf if job.was_missed(number) else job.needs_until(number)
             case b"o":
                 return max(map(job.needs_until, records.order_decoder.decode(record.body)), default=-math.inf)
         return -math.inf

@@ -4,7 +4,7 @@ import math
 from itertools import pairwise
 
 from tallyhouse.model.job import JobSpec
-from tallyhouse.rounds.replicated.keeping.lifetimes import Lifetimes
+from tallyhouse.rounds.replicated.parts.lifetimes import Lifetimes
 from tallyhouse.rounds.replicated.state import Job, Round, Stretch
 
 SPARE_S = 1.0  # by which a round may miss its deadline, and the guesses behind it still hold
@@ -30,7 +30,8 @@ def note_sealing(job: Job, head: Round | None, clock: float) -> None:
     if head is not None:
         is_overdue = clock > head.due + SPARE_S
         is_unforeseen = is_overdue or is_restored or job.sealed < job.last_settled_unopened
-        if not ((is_unforeseen and job.early_count) or (is_overdue and job.has_kept_inputs)):
+        stores_at_opening = job.has_kept_inputs or job.has_beside
+        if not ((is_unforeseen and job.early_count) or (is_overdue and stores_at_opening)):
             return
     kept = [each for each in job.stretches if max(each.seals_until, each.lists_until) > clock]
     is_joined = bool(kept) and clock <= kept[-1].sealed_by

@@ -4,7 +4,7 @@ from msgspec import Raw, Struct
 from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
-from tallyhouse.rounds.replicated.spooling.spool import Terms
+from tallyhouse.rounds.replicated.parts.spool import Terms
 from tallyhouse.rounds.replicated.state import Queued
 
 BLOCK_INPUTS = 64  # few, since the lookup of a spooled key reads a whole block
@@ -28,4 +28,4 @@ def rounds_in(body: bytes) -> range:
 
 def with_terms(queued: Queued, terms: Terms | None) -> Queued:
     """An input of a block, as it now stands."""
-    return queued.withdrawn if terms is None else replace(queued, owners=terms.owners, version=terms.version)
+    return queued.withdrawn if terms is None else replace(queued, **terms._asdict())

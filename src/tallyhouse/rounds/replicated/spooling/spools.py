@@ -5,24 +5,23 @@ no disk, so the leader reads the next inputs back, and logs them a second time i
 """
 
 import math
-from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
+from tallyhouse.formats.older import as_of
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.cancels import shared_with
 from tallyhouse.rounds.replicated.entry import Unspool
+from tallyhouse.rounds.replicated.job_table import JobTable
+from tallyhouse.rounds.replicated.parts.spool import Spool, Terms
 from tallyhouse.rounds.replicated.spooling.blocks import BLOCK_BYTES, BLOCK_INPUTS, Block, with_terms
-from tallyhouse.rounds.replicated.spooling.spool import Spool, Terms
 from tallyhouse.rounds.replicated.state import Job, Queued
+from tallyhouse.rounds.replicated.versions import binding
 from tallyhouse.wire.calls import ChangeJob, Submit
 from tallyhouse.wire.history import DROP
-
-if TYPE_CHECKING:
-    from tallyhouse.rounds.replicated.jobs import Jobs
 
 MOST_TERMS = 4096  # of one spool
 
@@ -32,14 +31,13 @@ class Spools:
         self.jobs: set[int] = set()  # that have one
         self._filling: dict[int, tuple[Block, int]] = {}  # by job, with its size. Each entry stores its own.
 
-    def add(self, jobs: "Jobs", job: Job, queued: Queued, withdraws: bool = False) -> None:
+    def add(self, jobs: JobTable, job: Job, queued: Queued, withdraws: bool = False) -> None:
         number = job.submitted + 1
         if not job.spool:
             job.spool = Spool(number)
             self.jobs.add(job.id)
         block, size = self._filling.pop(job.id, (Block(number, []), 0))
-        terms = Terms(queued.owners, queued.version)
-        job.spool.append(queued.label, len(queued.input), len(block.inputs), terms)
+        job.spool.append(queued.label, len(queued.input), len(block.inputs), queued.terms)
         if withdraws:
             job.spool.amend(slice(-1, None), lambda _: None)
         block.inputs.append(queued)
@@ -49,12 +47,12 @@ class Spools:
         else:
             _store(jobs, job.id, block)
 
-    def finish_entry(self, jobs: "Jobs") -> None:
+    def finish_entry(self, jobs: JobTable) -> None:
         for job_id, (block, _) in self._filling.items():
             _store(jobs, job_id, block)
         self._filling.clear()
 
-    def take(self, jobs: "Jobs", command: Unspool, clock: float) -> int:
+    def take(self, jobs: JobTable, command: Unspool, clock: float) -> int:
         """Returns how many inputs it moved. The leader has found room for them."""
         job, count = jobs.find(command.job), len(command.inputs)
         spool = job.spool
@@ -81,7 +79,7 @@ class Spools:
             _drop_spent(jobs, job, min(blocks), clock)
         return count
 
-    def drop(self, jobs: "Jobs", job: Job, clock: float, spared: int) -> None:
+    def drop(self, jobs: JobTable, job: Job, clock: float, spared: int) -> None:
         if spared > 0:
             job.spool.keep_first(spared)
         elif job.spool:
@@ -94,11 +92,13 @@ class Spools:
         self._filling.pop(job.id, None)
 
 
-def _store(jobs: "Jobs", job_id: int, block: Block) -> None:
-    jobs.store(records.block_key(job_id, block.first), encode(block), math.inf)
+def _store(jobs: JobTable, job_id: int, block: Block) -> None:
+    """An old entry must store the bytes that it did, since the next has their digest."""
+    stored = as_of(block, jobs.format, may_drop=True)
+    jobs.store(records.block_key(job_id, block.first), encode(stored), math.inf)
 
 
-def _drop_spent(jobs: "Jobs", job: Job, block: int, clock: float) -> None:
+def _drop_spent(jobs: JobTable, job: Job, block: int, clock: float) -> None:
     """The empty records of all blocks once the spool is empty, or of the 65,536 rounds that it has passed."""
     prefix = records.block_key(job.id, block)[:-2] if job.spool else records.blocks_prefix(job.id)
     if not job.spool or not records.block_key(job.id, job.spool.block_of(job.spool.first)).startswith(prefix):
@@ -128,16 +128,18 @@ def share(job: Job, number: int, call: Submit) -> None:
     if number in job.spool:
         _check_terms(job)
         place = number - job.spool.first
-        job.spool.amend(slice(place, place + 1), lambda _: Terms(shared.owners, shared.version))
+        job.spool.amend(slice(place, place + 1), lambda _: shared.terms)
     else:
         job.queue[number - job.opened - 1] = shared
+    if shared.is_chosen:
+        binding.note_chosen(job, shared.version)
 
 
 def withdraw(spool: Spool, call: ChangeJob) -> None:
     def change(terms: Terms) -> Terms | None:
         if not call.owner or terms.owners == (call.owner,):
             return None
-        return Terms(tuple(each for each in terms.owners if each != call.owner), terms.version)
+        return terms._replace(owners=tuple(each for each in terms.owners if each != call.owner))
 
     count = len(spool) if call.until is None else min(len(spool), call.until + 1 - spool.first)
     if count <= 0:

@@ -1,0 +1,143 @@
+"""How many workers are behind all of a leader's gateways."""
+
+from collections.abc import Callable
+from itertools import zip_longest
+from operator import attrgetter
+
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec, Need
+from tallyhouse.rounds.leading.open_rounds import OpenRound
+from tallyhouse.rounds.leading.presence.cells import Cells
+from tallyhouse.rounds.leading.presence.gateways import NO_SUPPLY, Session
+from tallyhouse.rounds.leading.presence.sessions import Sessions
+from tallyhouse.rounds.leading.seating.labels import Labels
+from tallyhouse.wire.mesh import IDLE_BEAT_S, SeatSupply, Supply
+
+_LIVE, _ABLE, _STAYING = attrgetter("live"), attrgetter("seats"), attrgetter("staying")
+
+
+class FleetCounts:
+    """Its answers stand until `recount`, which the leader calls when a supply or a session may change."""
+
+    def __init__(self, sessions: Sessions, cells: Cells) -> None:
+        self._sessions = sessions
+        self.cells = cells
+        self._totals: dict[Need, Supply] = {}
+        self._versions: dict[Need, list[Need]] | None = None
+
+    def recount(self) -> None:
+        self._totals, self._versions = {}, None
+
+    def total(self, need: Need) -> Supply:
+        if need not in self._totals:
+            others, resting = self._sessions.bystanders.set_apart(list(self._sessions))
+            if resting.sessions and need not in resting.totals:
+                resting.totals[need] = _total(resting.sessions, need)
+            self._totals[need] = _total(others, need, resting.totals.get(need))
+        return self._totals[need]
+
+    def at_hand(self, spec: JobSpec, need: Need) -> Supply:
+        """The part of the total that such a round would be dealt to."""
+        cell = self.cells.of(spec, need)
+        return _total(cell, need) if cell else self.total(need)
+
+    def consult(
+        self, open_round: OpenRound, labels: Labels, is_in_doubt: bool, lacks: bool, clock: float
+    ) -> None:
+        """Get from bystanders whatever the round is waiting to hear."""
+        seats, bystanders = open_round.seats, self._sessions.bystanders
+        is_blocked = seats.blocked and not self.cells.of(open_round.round.spec, open_round.need)
+        if lacks or is_blocked or (is_in_doubt and labels.unknown & ~seats.taken(self._sessions.outlook)):
+            bystanders.recall(clock)
+        elif is_in_doubt:
+            bystanders.await_horizon(open_round, labels, clock)
+
+    def live_by_version(self, spec: JobSpec) -> dict[str | None, int]:
+        """Of the versions that such a job could use."""
+        return {need.version: self._usable(spec, need, _LIVE) for need in self.needs_of(spec)}
+
+    def staying(self, spec: JobSpec) -> dict[str | None, int]:
+        """Likewise, without those that drain. A worker counts for each seat that it may take in a round."""
+        return {need.version: self._usable(spec, need, _STAYING) for need in self.needs_of(spec)}
+
+    def able(self, spec: JobSpec) -> dict[Need, int]:
+        return {need: self._usable(spec, need, _ABLE) for need in self.needs_of(spec)}
+
+    def is_half_counted(self, need: Need) -> bool:
+        """As for a moment after its first job is created. A gateway that has gone quiet is left out."""
+        lately = max((session.heard for session in self._sessions), default=0.0) - 2 * IDLE_BEAT_S
+        return len({session.has_counted(need) for session in self._sessions if session.heard > lately}) > 1
+
+    def lately(self, spec: JobSpec) -> dict[str | None, int]:
+        """As `staying`, of the last few seconds."""
+        sessions, wanted = self._sessions, spec.need.untimed
+
+        def count(need: Need) -> int:
+            return sum(session.lately_live(need, sessions.judged_at) for session in sessions)
+
+        known = {need for session in sessions for need in (*session.supply, *session.peaks)}
+        needs = [need for need in known if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted]
+        return {need.version: _usable_by(spec, need, count) for need in needs}
+
+    def is_away(self, spec: JobSpec, need: Need) -> bool:
+        """Whether it lacks its floor of such workers only for want of some that are awaited."""
+        need = need.at(ANY_VERSION) if need.version == UNDECIDED else need
+        lacking = spec.floor_count - self.total(need).seats
+        return lacking > 0 and spec.workers_for(lacking) <= self._sessions.awaited(need, spec.patience_s)
+
+    def is_uncounted(self, spec: JobSpec) -> bool:
+        """Whether some gateway has yet to say how many workers it has for a new job."""
+        need = spec.need.untimed
+        return any(need not in session.supply for session in self._sessions)
+
+    def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
+        return _usable_by(spec, need, lambda part: count(self.total(part)))
+
+    def needs_of(self, spec: JobSpec) -> list[Need]:
+        if spec.version is not None:
+            return [spec.need]
+        if self._versions is None:
+            self._versions = {}
+            for need in dict.fromkeys(need for session in self._sessions for need in session.supply):
+                if need.version != ANY_VERSION:
+                    self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
+        return [spec.need.at(need.version) for need in self._versions.get(spec.need.untimed, [])]
+
+
+def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> Supply:
+    """Only gateways that are prompt count toward its free slots."""
+    every = [session.offers(need) for session in sessions]
+    prompt = [supply for session, supply in zip(sessions, every, strict=True) if session.is_prompt]
+    if more is not None:
+        every, prompt = [*every, more], [*prompt, more]
+    return Supply(
+        live=sum(supply.live for supply in every),
+        able=sum(supply.able for supply in every),
+        free=sum(supply.free for supply in prompt),
+        unsure=sum(supply.unsure for supply in every),
+        room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
+        given=sum(supply.given for supply in every),
+        excused=sum(supply.excused for supply in every),
+        claims=tuple(claim for supply in prompt for claim in supply.claims),
+        stalled=sum(supply.stalled for supply in prompt),
+        overdue=sum(supply.overdue for supply in prompt),
+        held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
+        slots=sum(supply.slots for supply in every),
+        benched=sum(supply.benched for supply in every),
+        seating=_total_seating(every) if need.seats_each > 1 else None,
+    )
+
+
+def _total_seating(supplies: list[Supply]) -> SeatSupply:
+    able, at_once = sum(each.seats for each in supplies), sum(each.seats_at_once for each in supplies)
+    return SeatSupply(able, sum(each.staying for each in supplies) - able, at_once)
+
+
+def _usable_by(spec: JobSpec, need: Need, count: Callable[[Need], int]) -> int:
+    """Workers. For a panel, it is under the job's floor if any tag's workers are under theirs."""
+    workers = count(need)
+    if not spec.panel:
+        return workers
+    tags = [(count(need.of(tag)), part) for tag, part in spec.by_tag.items()]
+    if any(theirs < part.floor_count for theirs, part in tags):
+        return min(workers, sum(min(theirs, part.floor_count) for theirs, part in tags))
+    return min(workers, sum(min(theirs, part.fanout) for theirs, part in tags))

@@ -1,0 +1,56 @@
+/* The passes over the workers of a round's unacknowledged tasks. _unacknowledged.pyi describes the functions. */
+
+#include "../../../wire/seat_sets.h"
+
+#include <math.h>
+
+typedef struct PACKED { int64_t seat; uint64_t worker; } Holder;
+typedef struct { uint64_t worker; double missed_at; } Recipient;
+
+static PyObject *name(PyObject *module, PyObject *args) {
+    PyObject *column;
+    BORROWED(named); BORROWED(unsure); BORROWED(holders);
+    double clock;
+    Recipient *recipients;
+    if (!PyArg_ParseTuple(args, "Yy*y*y*d", &column, &named, &unsure, &holders, &clock) ||
+        !(recipients = cells_for(column, &unsure, sizeof *recipients)))
+        return NULL;
+    SEATS(twice);
+    uint8_t is_new[MOST_SEATS / 8];
+    Py_buffer new = {.buf = memset(is_new, 0, unsure.len), .len = unsure.len};
+    for (size_t row = 0; row < COUNT(holders, Holder); row++) {
+        Holder holder = AT(holders, Holder, row);
+        if (!has_seat(&unsure, holder.seat)) continue;
+        if (!has_seat(&named, holder.seat) && !has_seat(&new, holder.seat)) {
+            recipients[holder.seat] = (Recipient){holder.worker, clock};
+            is_new[holder.seat / 8] |= 1 << holder.seat % 8;
+        } else if (recipients[holder.seat].worker != holder.worker)
+            add_seat(&twice, holder.seat);
+    }
+    return Py_BuildValue("y#N", is_new, new.len, packed(twice));
+}
+
+static PyObject *find_lost(PyObject *module, PyObject *args) {
+    PyObject *returns;
+    BORROWED(recipients); BORROWED(named); BORROWED(moved);
+    double began, slack;
+    if (!PyArg_ParseTuple(args, "y*y*y*O!dd", &recipients, &named, &moved, &PyDict_Type, &returns, &began, &slack)) return NULL;
+    REQUIRE(8 * (size_t)named.len <= Py_MIN(COUNT(recipients, Recipient), MOST_SEATS));
+    SEATS(lost); SEATS(surely);
+    FOR_EACH(seat, named) {
+        Recipient recipient = AT(recipients, Recipient, seat);
+        OWNED worker = PyLong_FromUnsignedLongLong(recipient.worker);
+        PyObject *found = worker ? PyDict_GetItemWithError(returns, worker) : NULL;
+        double came = -INFINITY, reported = -INFINITY;
+        if (PyErr_Occurred() || (found && !PyArg_Parse(found, "(dd)", &came, &reported))) return NULL;
+        if (came <= began && !has_seat(&moved, seat)) continue;
+        add_seat(&lost, seat);
+        if (came > began && reported > recipient.missed_at - slack) add_seat(&surely, seat);
+    }
+    return Py_BuildValue("NN", packed(lost), packed(surely));
+}
+
+static PyMethodDef functions[] = {{"name", name, METH_VARARGS}, {"find_lost", find_lost, METH_VARARGS}, {0}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_unacknowledged", .m_methods = functions};
+
+PyMODINIT_FUNC PyInit__unacknowledged(void) { return PyModule_Create(&definition); }
