@@ -4,9 +4,10 @@ PYTEST := pytest -q --dist loadgroup --no-loadscope-reorder
 INSTALL := pip install -q --disable-pip-version-check
 CORES := $(shell nproc)
 FIFTH := $(shell echo $$((($(CORES) + 4) / 5)))
-SPARING := $(shell echo $$(((2 * $(CORES) + 2) / 3)))
 # Tests on real processes take about a core each, and fail now and then once two thirds of the cores are busy.
-STEADY := $(shell echo $$(((3 * $(CORES) + 2) / 5)))
+STEADY := $(shell echo $$((($(CORES) + 1) / 2)))
+# Most of `make test` is pure code, so it may have both cores of a small machine.
+SPARING := $(shell echo $$(($(CORES) / 2 + 1)))
 
 .PHONY: backup-drill bytecode decay demo formats lint model pin promises sanitize search sim soak test \
 	test-alone test-examples test-idle test-known test-lowest test-lowest-alone test-newest test-newest-alone \
@@ -19,7 +20,7 @@ demo: .venv/.runtime
 test: lint
 	$(BIN)/$(PYTEST) -n $(SPARING) -m "not slow and not timed" --ignore tests/known
 
-# All the rest. `.ci/run` runs these side by side with other steps, each on cores of its own.
+# All the rest. `.ci/run` runs these too.
 test-slow: test-simulated test-processes test-idle test-timed test-alone test-known test-examples
 
 # Where PYTHONDONTWRITEBYTECODE is set, each of pytest's processes would otherwise compile every test again.
@@ -44,9 +45,10 @@ test-processes: .venv/.dev build/kubernetes/.built build/seaweedfs/.built
 		$(addprefix --ignore ,$(SIMULATED_TESTS) $(EXAMPLE_TESTS) tests/known)
 
 # Helm and a Kubernetes API server for the chart's tests, from conda-forge. Without micromamba, those are skipped.
+KUBERNETES := etcd=3.4.16 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 kubernetes-server=1.34.3
 build/kubernetes/.built:
 	if hash micromamba; then \
-		micromamba create -q -y -p $(CURDIR)/$(@D) -c conda-forge etcd kubernetes-client kubernetes-helm kubernetes-server && touch $@; \
+		micromamba create -q -y -p $(CURDIR)/$(@D) -c conda-forge $(KUBERNETES) && touch $@; \
 	fi
 
 # The S3 server for tests/store, from conda-forge. Without micromamba, those tests are skipped.
@@ -82,11 +84,11 @@ test-lowest: build/lowest/.built
 test-lowest-alone: build/lowest/.built
 	build/lowest/bin/$(PYTEST) -m "timed(alone=True)" $(LIBRARY_TESTS)
 
-build/lowest/.built: $(SOURCE)
+build/lowest/.built: $(SOURCE) .ci/lowest.txt
 	@$(COPY_SOURCE)
 	$(PYTHON) -m venv $(@D)
 	grep -oE '[a-z-]+>=[0-9.]+' pyproject.toml | sed 's/>=/==/' > $(@D)/versions.txt
-	$(@D)/bin/$(INSTALL) -c $(@D)/versions.txt '$(@D)/source[parquet]' $(TEST_TOOLS)
+	$(@D)/bin/$(INSTALL) -c $(@D)/versions.txt -c .ci/lowest.txt '$(@D)/source[parquet]' $(TEST_TOOLS)
 	@touch $@
 
 # The examples that need other libraries, which take long to install.
@@ -101,17 +103,17 @@ build/examples/.built: $(SOURCE) requirements.txt
 	@touch $@
 
 # The tests of what runs in users' programs, on a recent Python from conda-forge. It needs micromamba.
-NEWEST_PYTHON ?= 3.15
+NEWEST_PYTHON ?= 3.15.1
 test-newest: build/newest/.built
 	build/newest/python/bin/$(PYTEST) -n $(STEADY) -m "not timed" tests/client tests/worker
 
 test-newest-alone: build/newest/.built
 	build/newest/python/bin/$(PYTEST) -m "timed(alone=True)" tests/client tests/worker
 
-build/newest/.built: $(SOURCE)
+build/newest/.built: $(SOURCE) .ci/newest.txt
 	@$(COPY_SOURCE)
 	micromamba create -q -y -p $(CURDIR)/$(@D)/python -c conda-forge python=$(NEWEST_PYTHON) pip
-	$(@D)/python/bin/$(INSTALL) '$(@D)/source[dev]'
+	$(@D)/python/bin/$(INSTALL) -c .ci/newest.txt '$(@D)/source[dev]'
 	@touch $@
 
 # The native modules' tests, on a build with AddressSanitizer and UndefinedBehaviorSanitizer. It needs gcc.
@@ -180,11 +182,15 @@ model:
 formats: .venv/.dev
 	$(BIN)/python -m tests.upgrade.pin $(PIN)
 
-# Pins the newest versions that pyproject.toml allows.
+# Pins the newest versions that pyproject.toml allows, and those of CI's other two environments.
 pin:
 	$(PYTHON) -m venv --clear build/pin
 	build/pin/bin/pip install -q '.[dev,examples]'
 	build/pin/bin/pip freeze --exclude tallyhouse > requirements.txt
+	truncate -s 0 .ci/lowest.txt .ci/newest.txt
+	$(MAKE) build/lowest/.built build/newest/.built
+	build/lowest/bin/pip freeze --exclude tallyhouse > .ci/lowest.txt
+	build/newest/python/bin/pip freeze --exclude tallyhouse > .ci/newest.txt
 
 $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11 or newer is needed: make PYTHON=python3.11")'
