@@ -7,10 +7,11 @@ import pytest
 from tallyhouse.aggregates import Sum
 from tallyhouse.catalog.commands import Adopt, Mark, Measured, Relist, Reshape, Weigh
 from tallyhouse.catalog.service import CatalogService
-from tallyhouse.errors import Conflict, Invalid, NotFound, NotLeader
+from tallyhouse.errors import Conflict, Invalid, NotFound, NotLeader, Unauthorized
+from tallyhouse.model.audit import Author
 from tallyhouse.model.job import JobSpec
 from tallyhouse.model.view import NodeInfo, View
-from tallyhouse.wire.api import IssueToken, ListTokens, OpenJob, RevokeToken
+from tallyhouse.wire.api import AddNode, IssueToken, ListTokens, OpenJob, RemoveNode, RevokeToken, SetStore
 
 VIEW = View(0, {name: NodeInfo(f"{name}:1") for name in "abc"}, [list("abc")] * 4)
 
@@ -20,10 +21,10 @@ def spec(fanout=10):
 
 
 class Group:
-    def __init__(self):
+    def __init__(self, view=VIEW):
         self.leader, self.follower = CatalogService(), CatalogService()
         self.leader.lead(1, 0)
-        self.do(Adopt(view=VIEW, tokens=[]))
+        self.do(Adopt(view=view, tokens=[]))
 
     def do_all(self, commands):
         replies = []
@@ -167,3 +168,32 @@ def test_stored_formats():
     assert stored.view.revoked == ["t"]
     with pytest.raises(Invalid, match="format 99"):
         service.restore(msgspec.msgpack.encode((99, {})), 0)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        RevokeToken(id="x"),
+        IssueToken(id="z", role="admin"),
+        AddNode(name="d", address="d:1"),
+        RemoveNode(name="a"),
+        SetStore(store="s3://bucket"),
+        OpenJob(name="j", spec=spec()),
+    ],
+)
+def test_a_command_is_refused_if_an_earlier_one_in_the_log_revoked_its_author(group, command):
+    group.do_all([IssueToken(id=id, role="admin") for id in "xy"])
+    late = msgspec.structs.replace(command, author=Author("y", 0))
+    revoked, refused = group.do_all([RevokeToken(id="y", author=Author("x", 0)), late])
+    assert revoked is None and isinstance(refused, Unauthorized)
+    assert [(token.id, token.revoked) for token in group.do(ListTokens())] == [("x", False), ("y", True)]
+    stored = group.leader.catalog.stored
+    assert (stored.view.nodes, stored.view.store, stored.jobs) == (VIEW.nodes, "", {})
+
+
+def test_a_cluster_of_one_node_takes_no_other_that_would_seem_to_hold_a_copy():
+    group = Group(View(0, {"a": NodeInfo("a:1")}, [["a"], ["a"]]))
+    refusal = group.do(AddNode(name="b", address="b:1"))
+    assert isinstance(refusal, Conflict) and "tallyhouse restore" in str(refusal)
+    assert group.do(AddNode(name="g", address="g:1", replicas=False)) is None
+    assert group.leader.catalog.stored.view.nodes.keys() == {"a", "g"}

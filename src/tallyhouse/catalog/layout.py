@@ -15,6 +15,16 @@ from tallyhouse.errors import Conflict, NotFound
 from tallyhouse.model.view import CATALOG, GROUPS, NodeInfo, View
 from tallyhouse.model.zones import Zones, choose, surplus
 
+ONE_COPY = (
+    "this cluster began with one node, so it keeps one copy of everything, however many nodes it has; "
+    "take a `tallyhouse backup`, and `tallyhouse restore` it onto three or more"
+)
+
+
+def has_one_copy(view: View) -> bool:
+    """No group ever changes its size."""
+    return len(view.groups[CATALOG]) == 1
+
 
 def add(view: View, name: str, info: NodeInfo) -> View:
     """The node gets no replicas yet: `step` gives it some once it runs."""

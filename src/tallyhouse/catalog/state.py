@@ -27,7 +27,7 @@ from tallyhouse.catalog.commands import (
     Weigh,
 )
 from tallyhouse.consensus.ballot import epoch
-from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Stale, Unavailable
+from tallyhouse.errors import Conflict, Invalid, NotFound, Overloaded, Stale, Unauthorized, Unavailable
 from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats, newest_of
 from tallyhouse.model.audit import AuditEvent, AuditLog
 from tallyhouse.model.job import JobSpec
@@ -47,12 +47,15 @@ from tallyhouse.wire.api import (
     SetStore,
     SetZones,
     TokenInfo,
+    ViewChange,
 )
 
 TOKENS = 10_000
 GONE_NAMES = 10_000
 TRIAL_JOBS = 5  # new jobs that are taken to weigh as much, together, as the largest excess
 LAST_JOB = 0xFEFFFFFF  # a higher id would start its records' keys as a drop order does
+
+_Authored = OpenJob | ViewChange | SetStore | FinalizeUpgrade | IssueToken | RevokeToken
 
 
 def weight_of(spec: JobSpec) -> int:
@@ -94,6 +97,7 @@ class Catalog:
     def apply(self, command: Command) -> Any:
         """The reply. A command that raises has changed nothing that a caller can see."""
         stored, view = self.stored, self.stored.view
+        self._check_author(command)
         match command:
             case OpenJob():
                 return stored.jobs.get(command.name) or self._create(command)
@@ -124,6 +128,8 @@ class Catalog:
                 return self._claim(command)
             case AddNode() | RemoveNode() | SetZones() | SetCluster() if _is_late(command.seen, view):
                 return view.version
+            case AddNode(replicas=True) if self.format > 8 and layout.has_one_copy(view):
+                raise Conflict(f"no node that holds replicas can be added: {layout.ONE_COPY}")
             case AddNode():
                 info = NodeInfo(command.address, command.replicas, joined=command.joined, zone=command.zone)
                 self._set_view(layout.add(view, command.name, info))
@@ -160,6 +166,12 @@ class Catalog:
                 self._revoke(command.id)
                 self.audit.record(command.author, "revoked token", command.id, stored.tokens[command.id].team)
         return None
+
+    def _check_author(self, command: Command) -> None:
+        """Its token was good when it arrived, but an earlier command in the log may have revoked it."""
+        author = command.author if isinstance(command, _Authored) and self.format > 8 else None
+        if author and author.token in self.stored.view.revoked:
+            raise Unauthorized(f"the token {author.token} has been revoked, or has expired")
 
     def _adopt(self, adopt: Adopt) -> None:
         stored = self.stored

@@ -6,6 +6,7 @@ import shutil
 from msgspec.structs import replace
 
 from tallyhouse.catalog.balancer import Survey, leaders_of
+from tallyhouse.catalog.layout import ONE_COPY, has_one_copy
 from tallyhouse.consensus.ballot import FORCE_COMMAND
 from tallyhouse.formats.numbers import OWN_RELEASE, Release, newest_of
 from tallyhouse.front.capacity import list_pools, needed_tags, read_waiting
@@ -46,6 +47,8 @@ async def read_status(router: Router, viewer: Viewer) -> Status:
         node.address = router.mesh.address_of(node.name)
         if obstacle := router.mesh.obstacles.get(node.name):
             node.alarms.append(obstacle)
+        if has_one_copy(view) and node.replicas and sum(info.replicas for info in view.nodes.values()) > 1:
+            node.alarms.append(ONE_COPY)
         if node.name == config.name and node.state == "unreachable":
             node.state = "recovering"
         is_spare = node.name == config.name and not node.replicas  # so no write of its own would fail
