@@ -3,6 +3,8 @@ import ssl
 
 import pytest
 import uvloop
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ed25519, rsa
 from msgspec.structs import replace
 
 from tallyhouse.config import certs, tls
@@ -83,3 +85,23 @@ def test_a_node_that_is_added_after_a_change_of_ca_has_nothing_of_the_old_one(tm
     added = load_node(init_node(tmp_path, old.view(), "b", "127.0.0.1:7100"))
     shake(added.server_tls(), load_profile(tmp_path / "admin.toml").tls(), "127.0.0.1")
     assert added.certificates()[1].strip() == new.cert.strip()
+
+
+@pytest.mark.parametrize("key", [rsa.generate_private_key(65537, 2048), ed25519.Ed25519PrivateKey.generate()])
+def test_an_operators_ca_may_have_any_kind_of_key_and_its_own_id_for_it(tmp_path, monkeypatch, key):
+    config, _ = make(tmp_path)
+    with monkeypatch.context() as patch:
+        own_id = x509.SubjectKeyIdentifier(b"not a hash")
+        patch.setattr(x509.SubjectKeyIdentifier, "from_public_key", lambda key: own_id)
+        ca = certs._self_signed(certs._name("Some company", "root"), key)
+    install(config, certs.make_node_cert(ca, "a", "a.test"))
+    (config.folder / "ca.pem").write_text(ca.cert)
+    config = load_node(config.folder)
+    assert shake(config.server_tls(), config.client_tls(), "a.test")
+
+
+def test_no_clock_is_too_early_for_the_certificates(tmp_path):
+    config, _ = make(tmp_path)
+    for name in "ca.pem", "node.pem":
+        cert = x509.load_pem_x509_certificate((config.folder / name).read_bytes())
+        assert cert.not_valid_before_utc.timestamp() == 0

@@ -25,6 +25,7 @@ from tallyhouse.cli.units import parse_bytes, parse_seconds
 from tallyhouse.config.profile import (
     Profile,
     ProfileSource,
+    editing,
     load_profile,
     profiles_in,
     write_profile,
@@ -294,18 +295,21 @@ def add(dir: Path, pair: str, gateway_only: bool, zone: str, gateways: int | Non
     if not equals:
         raise Invalid(f"{pair} must be NAME=HOST:PORT")
     zone = zone.removeprefix(f"{name}=")  # as `init` takes it
-    admin = load_profile(dir / "admin.toml")
-    view: View = _call(admin, api.ReadView(), View)
-    folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only, zone=zone)
-    try:
-        joined = view.version + 1  # as in its folder
-        call = api.AddNode(name=name, address=address, replicas=not gateway_only, joined=joined, zone=zone)
-        before = _change_view(admin, call)
-    except BaseException:
-        shutil.rmtree(folder)  # so that the command can be run again
-        raise
-    known = {*view.nodes, *view.former}
-    _edit_profiles(dir, lambda nodes: nodes if balancer_of(nodes, known) else nodes | {name: address})
+    with editing(dir):
+        admin = load_profile(dir / "admin.toml")
+        view: View = _call(admin, api.ReadView(), View)
+        folder = init_node(dir, view, name, address, gateways=gateways, gateway_only=gateway_only, zone=zone)
+        try:
+            joined = view.version + 1  # as in its folder
+            call = api.AddNode(
+                name=name, address=address, replicas=not gateway_only, joined=joined, zone=zone
+            )
+            before = _change_view(admin, call)
+        except BaseException:
+            shutil.rmtree(folder)  # so that the command can be run again
+            raise
+        known = {*view.nodes, *view.former}
+        _edit_profiles(dir, lambda nodes: nodes if balancer_of(nodes, known) else nodes | {name: address})
     click.echo(f"Added {name}. Move its folder to its machine, and run it there:")
     click.echo(f"  tallyhouse serve {shlex.quote(str(dir / name))}")
     warn_of_zones(replace(before, nodes=before.nodes | {name: NodeInfo(address, call.replicas, zone=zone)}))
@@ -333,11 +337,12 @@ def remove(dir: Path, name: str, wait: bool, timeout: float) -> None:
 
     DIR is the folder that `init` wrote. The profiles in it stop listing the node.
     """
-    admin = load_profile(dir / "admin.toml")
-    if admin.nodes.keys() == {name}:
-        raise Conflict(f"{dir / 'admin.toml'} lists no other node to talk to")
-    before = _change_view(admin, api.RemoveNode(name=name))
-    _edit_profiles(dir, lambda nodes: {other: at for other, at in nodes.items() if other != name})
+    with editing(dir):
+        admin = load_profile(dir / "admin.toml")
+        if admin.nodes.keys() == {name}:
+            raise Conflict(f"{dir / 'admin.toml'} lists no other node to talk to")
+        before = _change_view(admin, api.RemoveNode(name=name))
+        _edit_profiles(dir, lambda nodes: {other: at for other, at in nodes.items() if other != name})
     click.echo(f"Node {name} is leaving. If it runs, keep it running until `tallyhouse status` drops it.")
     warn_of_zones(
         replace(before, nodes={other: info for other, info in before.nodes.items() if other != name})

@@ -12,7 +12,7 @@ import click
 
 from tallyhouse.config.node import load_node
 from tallyhouse.config.private import ignore_names
-from tallyhouse.config.profile import PROFILES, marked_up, up_link
+from tallyhouse.config.profile import PROFILES, editing, marked_up, up_link
 from tallyhouse.config.store import BESIDE_NODES, describe_store, make_folder, store_for, store_named
 from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.model.view import CATALOG, HTTP_PORT, View
@@ -158,7 +158,9 @@ def renew(dir: Path, names: tuple[str, ...]) -> None:
     """
     from tallyhouse.config.renew import renew_certificates
 
-    for folder in renew_certificates(dir, names):
+    with editing(dir):
+        folders = renew_certificates(dir, names)
+    for folder in folders:
         click.echo(f"Renewed ca.pem, node.pem and node.key in {folder}")
     click.echo("Copy those into each node's own folder, if it is elsewhere. A running node takes them up.")
     click.echo(f"The profiles in {dir} have the renewed CA. Other copies work until the old one expires.")

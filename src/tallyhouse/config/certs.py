@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, ed448, ed25519, rsa
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import (
     Encoding,
@@ -19,7 +19,10 @@ from tallyhouse.config.tls import PRIVATE_CA
 from tallyhouse.errors import Invalid
 
 LIFE = timedelta(days=3650)
-CLOCK_SKEW = timedelta(days=7)
+VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)  # so that no clock is too early
+
+_Unhashed = ed25519.Ed25519PrivateKey | ed448.Ed448PrivateKey
+_Signer = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey | _Unhashed
 
 
 class Pair(NamedTuple):
@@ -50,25 +53,36 @@ def with_renewed(trusted: str, ca: Pair) -> str:
     return "".join(cert.public_bytes(Encoding.PEM).decode() for cert in kept)
 
 
-def _load(ca: Pair) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+def alike(trusted: str, cert: str) -> list[bool]:
+    """Which of these certificates have that one's key. A renewal changes a CA's text, and keeps its key."""
+    try:
+        key = x509.load_pem_x509_certificate(cert.encode()).public_key()
+        return [each.public_key() == key for each in x509.load_pem_x509_certificates(trusted.encode())]
+    except ValueError:
+        return [False]
+
+
+def _load(ca: Pair) -> tuple[x509.Certificate, _Signer]:
     try:
         issuer = x509.load_pem_x509_certificate(ca.cert.encode())
         signer = load_pem_private_key(ca.key.encode(), None)
     except (ValueError, TypeError):
         raise Invalid("the CA's certificate and key must be PEM, with no passphrase") from None
-    if not isinstance(signer, ec.EllipticCurvePrivateKey) or signer.public_key() != issuer.public_key():
+    if not isinstance(signer, _Signer):
+        raise Invalid("the CA's key must be EC, RSA, Ed25519 or Ed448")
+    if signer.public_key() != issuer.public_key():
         raise Invalid("the CA's key does not belong to its certificate")
     return issuer, signer
 
 
-def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> Pair:
+def _self_signed(name: x509.Name, key: _Signer) -> Pair:
     usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # sign certs and CRLs
     draft = (
         _draft(name, name, key)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
     )
-    return _pair(draft.sign(key, SHA256()), key)
+    return _pair(draft, key, key)
 
 
 def make_node_cert(ca: Pair, node: str, *names: str) -> Pair:
@@ -80,10 +94,17 @@ def make_node_cert(ca: Pair, node: str, *names: str) -> Pair:
         _draft(_name("Tallyhouse node", node), issuer.subject, key)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
-        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False)
+        .add_extension(_key_id(issuer), critical=False)
         .add_extension(x509.SubjectAlternativeName(hosts), critical=False)
     )
-    return _pair(draft.sign(signer, SHA256()), key)
+    return _pair(draft, signer, key)
+
+
+def _key_id(issuer: x509.Certificate) -> x509.AuthorityKeyIdentifier:
+    """It must be the one that the CA states, however that was derived."""
+    stated = (each.value for each in issuer.extensions if isinstance(each.value, x509.SubjectKeyIdentifier))
+    own = next(stated, None) or x509.SubjectKeyIdentifier.from_public_key(issuer.public_key())
+    return x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(own)
 
 
 def expiries(chain: str, trusted: str) -> dict[str, float]:
@@ -96,10 +117,10 @@ def expiries(chain: str, trusted: str) -> dict[str, float]:
     }
 
 
-def _draft(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+def _draft(subject: x509.Name, issuer: x509.Name, key: _Signer) -> x509.CertificateBuilder:
     now, public = datetime.now(UTC), key.public_key()
     draft = x509.CertificateBuilder(issuer, subject, public, x509.random_serial_number())
-    draft = draft.not_valid_before(now - CLOCK_SKEW).not_valid_after(now + LIFE)
+    draft = draft.not_valid_before(VALID_FROM).not_valid_after(now + LIFE)
     return draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
 
 
@@ -115,6 +136,7 @@ def _host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def _pair(cert: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> Pair:
+def _pair(draft: x509.CertificateBuilder, signer: _Signer, key: _Signer) -> Pair:
+    cert = draft.sign(signer, None if isinstance(signer, _Unhashed) else SHA256())
     private = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
     return Pair(cert.public_bytes(Encoding.PEM).decode(), private.decode())

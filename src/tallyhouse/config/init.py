@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tallyhouse.config import tokens
 from tallyhouse.config.addresses import check_host, check_layout, uses_tls
-from tallyhouse.config.certs import Pair, make_ca, make_node_cert
+from tallyhouse.config.certs import Pair, alike, make_ca, make_node_cert
 from tallyhouse.config.files import read_text, write_file, write_toml
 from tallyhouse.config.node import (
     MAX_GATEWAYS,
@@ -156,7 +156,7 @@ def _credentials(root: Path, admin: Profile, settings: NodeSettings) -> tuple[Pa
     trusted = admin.ca or own_ca
     if cert.name != CA_CERT and cert.exists():
         return Pair(read_text(cert), read_text(key)), trusted
-    if own_ca and "".join(own_ca.split()) in "".join(trusted.split()):
+    if any(alike(trusted, own_ca)):
         return _signed(root, settings, Pair(own_ca, read_text(root / CA_KEY))), trusted
     raise Conflict(
         f"the cluster's CA is not the one in {root / CA_CERT}; put that CA there with its {CA_KEY}, "

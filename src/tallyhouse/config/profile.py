@@ -18,6 +18,7 @@ from tallyhouse.errors import Invalid
 PROFILES = {"admin": "admin", "client": "submitter", "worker": "worker"}  # file and token id: role
 VARIABLE = "TALLYHOUSE_PROFILE"
 RELAY_VARIABLE = "TALLYHOUSE_RELAY"
+LOCK_FILE = ".editing"
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -102,6 +103,19 @@ def profiles_in(root: Path, cluster: str) -> dict[Path, Profile]:
         if profile.cluster == cluster:
             found[path] = profile
     return found
+
+
+@contextmanager
+def editing(root: Path) -> Iterator[None]:
+    """Commands that edit the folder of `init` take turns. The folder's own lock is that of `marked_up`."""
+    try:
+        ignore_in_checkout(root / LOCK_FILE)
+        (root / LOCK_FILE).touch(0o600)
+    except OSError as error:
+        raise Invalid(f"cannot write under {root}: {error.strerror}") from None
+    with open(root / LOCK_FILE, "r+b") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def up_link() -> Path:

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallyhouse.config.addresses import check_host
-from tallyhouse.config.certs import Pair, make_node_cert, renew_ca, with_renewed
+from tallyhouse.config.certs import Pair, alike, make_node_cert, renew_ca, with_renewed
 from tallyhouse.config.files import read_text, write_file
 from tallyhouse.config.init import CA_CERT, CA_KEY, SHARED_NAMES, shared_names
 from tallyhouse.config.private import ignore_folder
@@ -18,7 +18,7 @@ from tallyhouse.model.view import endpoint
 def renew_certificates(root: Path, new_names: Sequence[str] = ()) -> list[Path]:
     """Returns the nodes' folders. One that has moved away is made again, with only the renewed files."""
     admin, old = load_profile(root / "admin.toml"), Pair(read_text(root / CA_CERT), read_text(root / CA_KEY))
-    if (admin.ca or "").strip() != old.cert.strip():
+    if not all(alike(admin.ca or "", old.cert)):
         raise Conflict(f"{root / 'admin.toml'} trusts a CA that `init` did not make; renew with its issuer")
     for name in new_names:
         check_host("the name", name)
