@@ -213,13 +213,22 @@ def stored_value(data: bytes) -> Stub | None:
 
 def split(value: object, encode: Callable[[object], bytes] = encode) -> tuple[int, bytes, bytes | None]:
     """A result as (kind, little-endian word, blob). Numbers need no blob, so they can travel in columns."""
-    if isinstance(value, float):
+    if type(value) is float:
         return FLOAT, _pack_float(value), None
     if type(value) is int and -(2**63) <= value < 2**63:
         return INT, _pack_int(value), None
+    if isinstance(value := unwrapped(value), float):
+        return FLOAT, _pack_float(value), None
     if isinstance(value, np.generic) and value.dtype.kind in "fiu":
         return split(float(value) if value.dtype.kind == "f" else int(value))
     return BLOB, _NO_WORD, encode(value)
+
+
+def unwrapped(value: Any) -> Any:
+    """An enum's member is its value. One that is also text or a number may hold another, such as "" or 0."""
+    while isinstance(value, enum.Enum):
+        value = value.value
+    return value
 
 
 def _lower(value: Any, depth: int) -> Any:
@@ -234,14 +243,15 @@ def _lower(value: Any, depth: int) -> Any:
         return Ext(EXT_BLOB, value.stub.payload())
     if depth == 0:
         raise TypeError(f"cannot encode a value that is circular or nested more than {MAX_DEPTH} deep")
-    if type(value) not in _CONTAINERS and has_dump(type(value)):
-        return _lower(_plain(dump(value), depth, is_whole=True), depth)
+    if type(value) not in _CONTAINERS:
+        if isinstance(value, enum.Enum):
+            return _lower(unwrapped(value), depth - 1)
+        if has_dump(type(value)):
+            return _lower(_plain(dump(value), depth, is_whole=True), depth)
     depth -= 1
     if isinstance(value, dict):
-        for key in value:
-            if not isinstance(key, str):
-                raise TypeError(f"cannot encode a dict with the key {shown(key)}: keys must be strings")
-        return {str.__str__(key): _lower(item, depth) for key, item in value.items()}
+        lowered = {key if type(key) is str else _lower_key(key): _lower(v, depth) for key, v in value.items()}
+        return _with_every_key(lowered, value)
     if isinstance(value, list | tuple):
         return [_lower(item, depth) for item in value]
     if isinstance(value, np.ndarray):
@@ -255,6 +265,18 @@ def _lower(value: Any, depth: int) -> Any:
         names = (field.name for field in dataclasses.fields(value) if field.name not in excluded_fields(kind))
         return {name: _lower(getattr(value, name), depth) for name in names}
     return _lower_array(from_torch(value)) if is_torch(value) else _lower(_builtin(value), depth)
+
+
+def _lower_key(key: object) -> str:
+    if not isinstance(text := unwrapped(key), str):
+        raise TypeError(f"cannot encode a dict with the key {shown(key)}: keys must be strings")
+    return str.__str__(text)
+
+
+def _with_every_key(made: dict[str, Any], source: dict[Any, Any]) -> dict[str, Any]:
+    if len(made) < len(source):
+        raise TypeError(f"cannot encode a dict with the keys {shown(list(source))}: two have the same text")
+    return made
 
 
 def _large_bytes(data: bytes) -> Large:
@@ -295,18 +317,16 @@ def _plain(part: Any, depth: int, is_whole: bool = False) -> Any:
     """A model's dump, with lists for its other collections, and pydantic's text for dates and the like."""
     if type(part) in _DECODED_LEAVES or depth == 0:
         return part
+    if isinstance(part, enum.Enum):
+        return _plain(unwrapped(part), depth - 1)
     if type(part) not in _CONTAINERS and has_dump(type(part)) and not is_whole:
         return part  # which `_lower` asks in its turn
     if isinstance(part, dict):
-        plain = {_key_text(key): _plain(item, depth - 1) for key, item in part.items()}
-        if len(plain) < len(part):
-            raise TypeError(f"cannot encode a dict with the keys {shown(list(part))}: two have the same text")
-        return plain
+        plain = {_key_text(unwrapped(key)): _plain(item, depth - 1) for key, item in part.items()}
+        return _with_every_key(plain, part)
     if isinstance(part, list | tuple | deque | Set | Iterator):
         items = [_plain(item, depth - 1) for item in part]
         return _in_order(items) if isinstance(part, Set) else items
-    if isinstance(part, enum.Enum):
-        return _plain(part.value, depth - 1)
     is_record = dataclasses.is_dataclass(part) or has_dump(type(part))
     return part if is_record or isinstance(part, _ENCODED) else _json_form(part)
 
@@ -334,7 +354,7 @@ def _in_order(members: list[Any]) -> list[Any]:
 
 
 def _builtin(value: object) -> object:
-    """The plain scalar behind a NumPy scalar, a buffer, or a subclass such as an enum."""
+    """The plain scalar behind a NumPy scalar, a buffer, or a subclass."""
     if isinstance(value, str):
         return str.__str__(value)
     if isinstance(value, bytes | bytearray | memoryview):
@@ -345,8 +365,6 @@ def _builtin(value: object) -> object:
         return bool(value)
     if isinstance(value, int | np.integer) and not isinstance(value, np.timedelta64):
         return int(value)
-    if isinstance(value, enum.Enum):
-        return value.value
     raise TypeError(
         f"cannot encode a {type(value).__name__}: use JSON-like data, bytes, NumPy arrays, dataclasses or "
         "pydantic models"

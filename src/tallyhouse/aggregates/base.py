@@ -26,7 +26,7 @@ from tallyhouse.aggregates._encoded import is_value
 from tallyhouse.aggregates.encoded import batches, scalar
 from tallyhouse.aggregates.quoting import Quote, quote_for
 from tallyhouse.limits import RESULT_BYTES, ROUND_BYTES, VALUE_BYTES
-from tallyhouse.values import BLOB, decode, to_json
+from tallyhouse.values import BLOB, decode, to_json, unwrapped
 
 LARGEST = sys.float_info.max
 DIGEST_BYTES = 16
@@ -246,7 +246,7 @@ def judge_number(
 
 def finite(what: str, value: Any) -> float:
     """A parameter as a float."""
-    value = value.item() if isinstance(value, np.generic) else value
+    value = value.item() if isinstance(value, np.generic) else unwrapped(value)
     if judge_number(value):
         raise ValueError(f"{what} must be a finite number, not {value!r:.40}")
     return float(value)
@@ -267,6 +267,7 @@ def trimmed(trim: float | UnsetType | None, count: int) -> int:
 
 def whole(what: str, value: Any, most: int) -> int:
     """A parameter as a positive int."""
+    value = unwrapped(value)
     if isinstance(value, bool) or not isinstance(value, int | np.integer) or not 1 <= value <= most:
         raise ValueError(f"{what} must be a whole number from 1 to {most}, not {value!r:.40}")
     return int(value)
@@ -276,4 +277,4 @@ def several(what: str, value: Any, least: int, most: int) -> list[Any]:
     """A parameter as a list."""
     if not isinstance(value, list | tuple | range | np.ndarray) or not least <= len(value) <= most:
         raise ValueError(f"{what} must be a list of {least} to {most} items, not {value!r:.40}")
-    return list(value)
+    return list(map(unwrapped, value))

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from tallyhouse.model.job import UNDECIDED, check_name, version_named
 from tallyhouse.model.question import has_judges
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.values import unwrapped
 
 
 class Named(NamedTuple):
@@ -16,15 +17,16 @@ class Named(NamedTuple):
 
     def after(self, settings: Mapping[str, Any]) -> "Named":
         """Once the driver has itself given the job these settings."""
-        version = settings.get("version", self.version) or UNDECIDED
-        return Named(str(version), tuple(map(str, settings.get("needs", self.needs) or ())) or None)
+        version = unwrapped(settings.get("version", self.version)) or UNDECIDED
+        needs = map(unwrapped, settings.get("needs", self.needs) or ())
+        return Named(str(version), tuple(map(str, needs)) or None)
 
     def at(self, version: str | None) -> "Named":
         """For one call, which may name a version of its own."""
         if version is None:
             return self
-        check_name("version", version)
-        return Named(version_named(version), self.needs)
+        check_name("version", name := unwrapped(version))
+        return Named(version_named(name), self.needs)
 
     def filled_from(self, present: "Named") -> "Named":
         """An earlier naming that left something open does not excuse others than those now named."""

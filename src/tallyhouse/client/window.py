@@ -41,9 +41,10 @@ class Encoded(NamedTuple):
 
 
 def key_text(key: Key) -> str:
+    key = values.unwrapped(key)
     text = key if isinstance(key, str | bool) or not isinstance(key, Integral) else str(int(key))
     check_name("a key", text)  # type: ignore[arg-type]
-    return str.__str__(text)  # plain, though NumPy's or an enum's
+    return str.__str__(text)  # plain, though NumPy's
 
 
 def item_of(pair: Pair, place: int = 0) -> Item:

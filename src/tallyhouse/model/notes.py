@@ -27,6 +27,8 @@ class SeatSpend(Struct, array_like=True, gc=False):
 
 
 def checked_meta(meta: object) -> Meta:
+    if isinstance(meta, Mapping):
+        meta = {values.unwrapped(name): values.unwrapped(text) for name, text in meta.items()}
     if not isinstance(meta, Mapping) or not all(
         isinstance(text, str) for pair in meta.items() for text in pair
     ):
@@ -58,7 +60,8 @@ def sound_amounts(what: str, amounts: object) -> tuple[Amounts, str]:
         return {}, f'{what} must be named amounts, such as {{"tokens": 1000}}, not {amounts!r:.80}'
     sound: Amounts = {}
     faults = []
-    for name, amount in amounts.items():
+    for pair in amounts.items():
+        name, amount = map(values.unwrapped, pair)
         if not isinstance(name, str) or not 0 < len(name) <= limits.AMOUNT_CHARS or not name.isprintable():
             faults.append(f"a name in {what} must be 1 to {limits.AMOUNT_CHARS} characters, not {name!r:.80}")
         elif isinstance(amount, bool) or not isinstance(amount, Real) or amount < 0 or not amount < 1e100:
