@@ -16,6 +16,6 @@ def test_a_streams_last_id_tells_a_lost_round_from_the_one_that_took_its_number(
     bench.submit()
     [lost], job = bench.seals, SimpleNamespace(id=1, spec=bench.shards[1].machine.jobs[1].spec)
     pages = (Seals([seal], False) for seal in (lost, replace(lost, cluster="restored")))
-    old, new = (_events(job, Cursor(0), page).events.splitlines()[0] for page in pages)
+    old, new = (_events(job, Cursor(0), page).events.splitlines()[2] for page in pages)
     shows(old == new == b"id: 1-1")
     assert old != new

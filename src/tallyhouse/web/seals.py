@@ -208,7 +208,7 @@ async def export_seal(x: Exchange, job: JobInfo) -> bytes:
 async def stream_seals(x: Exchange) -> None:
     """Server-sent events: a `seal` for each round, in order, and then `end` once the job is closed.
 
-    After an `error` event or a lost connection, send the last `id` to any node as `Last-Event-ID`.
+    After an `error` event or a lost connection, send the last whole event's `id` to any node as `Last-Event-ID`.
     Unless it is `ordered`, answers come as they settle, and some may then come a second time.
     """
     if last := x.request.headers.get("Last-Event-ID"):
@@ -255,12 +255,13 @@ def _events(job: JobInfo, before: Cursor, page: Seals) -> Events:
     place.take(seal.round for seal in page.seals)
     for seal in page.seals:
         passed = max(before.after, min(seal.round, place.after))
-        events.append(b"id: %d-%d\n" % (job.id, passed) + event("seal", _json(seal, job)))
+        events.append(event("seal", _json(seal, job), b"id: %d-%d\n" % (job.id, passed)))
     return Events(b"".join(events), page.ended, place)
 
 
-def event(name: str, json: bytes) -> bytes:
-    return b"event: %b\ndata: %b\n\n" % (name.encode(), json)
+def event(name: str, json: bytes, id_line: bytes = b"") -> bytes:
+    """The id comes last. Some readers keep it at once, and would skip data that a cut connection lost."""
+    return b"event: %b\ndata: %b\n%b\n" % (name.encode(), json, id_line)
 
 
 def _json(seal: SealRecord, job: JobInfo) -> bytes:
