@@ -127,3 +127,8 @@ def test_memory_does_not_grow_with_the_file(tmp_path):
         assert tracemalloc.get_traced_memory()[1] < path.stat().st_size / 4
     finally:
         tracemalloc.stop()
+
+
+def test_a_key_column_with_no_name_is_checked_for_repeats(both):
+    whole, pieces = both("index.csv", table(rows=ROWS + ROWS[:1]).removeprefix("id"), key_field="")
+    assert whole == pieces and "key 'k0' is also on" in pieces

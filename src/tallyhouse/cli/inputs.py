@@ -95,9 +95,8 @@ def read_inputs(
 ) -> "list[Input] | LargeInputs":
     """Without a key field an input's key is its hash, so that editing the file repeats nothing else."""
     dialect = Dialect(delimiter, quotes, None if columns is None else columns.split(","), header)
-    layout = Layout(
-        format, encoding, records_field, dialect, [name for name in (key_field, input_field) if name]
-    )
+    fields = [name for name in (key_field, input_field) if name is not None]
+    layout = Layout(format, encoding, records_field, dialect, fields)
     with _naming(path), ExitStack() as cleanup:
         suffix, file = unpacked(path)
         cleanup.enter_context(file)
@@ -134,7 +133,7 @@ class LargeInputs:
             first, inputs = first or piece, list(keying.inputs(piece))
             keys = [each.key for each in inputs]
             spread.add(keys[spread.wanted_after(self._count)])
-            hashes.extend(map(hash, keys if key_field else ()))
+            hashes.extend(map(hash, () if key_field is None else keys))
             self.largest = nlargest(1, self.largest + inputs, key=lambda each: len(each.data))
             self._count += len(keys)
         self.sample_keys = known_keys(dict.fromkeys(spread.keys))
