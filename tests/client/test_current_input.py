@@ -94,12 +94,11 @@ def test_a_batch_of_one_keys_revisions_is_taken_in_order(shared, job):
     assert job.seal(key="k").value == 254
 
 
-def test_a_queued_input_is_bound_to_the_version_that_a_later_caller_names(client, crew, versions):
+def test_a_queued_input_is_bound_to_the_version_that_a_later_caller_names(crew, versions):
     job = crew.job(th.Sum(), fanout=1, deadline=10, paused=True, version="*")
     for key in "abc":
         job.submit(0, key=key)
     job.update(version=None)
-    wait_for_both_versions(client, job)
     named = [job.submit(0, key=key, version=f"v{n}") for n, key in enumerate("abc", 1)]
     assert [each.round for each in named] == [1, 2, 4]  # nobody serves v3
     job.resume()

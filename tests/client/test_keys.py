@@ -83,7 +83,9 @@ def test_closing_a_job_drops_a_queued_second_round_and_keeps_the_first(crew):
     job.update(version="new")
     assert job.submit(0, key="a").round == 2
     job.close()
-    assert first.result(20) == job.seal(key="a")
+    assert first.result(20) == job.seal(1) and job.info().submitted == 1
+    with pytest.raises(th.Conflict, match="read round 1, which ran under version 'old'"):
+        job.seal(key="a")
 
 
 def test_two_orders_of_a_dict_are_one_question(crew):

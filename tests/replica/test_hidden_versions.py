@@ -5,6 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from tallyhouse.errors import Conflict, NotFound
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.rounds.leading.presence import splits
@@ -191,13 +192,88 @@ def test_a_lookup_waits_for_the_version_that_the_job_went_back_to(story, job):
 
 
 def test_a_job_with_no_workers_gives_its_stored_grades_and_only_calls_in_doubt_wait(story):
-    roll_out(story)
+    Judge(story.world, "r1")
+    assert story.seal("k").version == "r1"
+    story.world.clock.run(1)
     restart(story)
     single = begin(story, story.submit("k"))
     run = begin(story, ChooseVersion(job=HEAD, keys=["k"]), Chosen)
     assert story.call(FindKey(job=HEAD, key="k"), int) == 1 and not (single.done() or run.done())
     story.until(lambda: single.done() and run.done(), SETTLED_S)
     assert (single.result(), run.result().version, run.result().for_queue) == (1, "r1", UNDECIDED)
+
+
+@pytest.mark.parametrize("has_straggler", [False, True])
+def test_a_replaced_version_answers_only_a_call_that_names_it_however_long_none_is_served(
+    story, has_straggler
+):
+    roll_out(story)
+    change(story, fanout=2, quorum=1, floor=1)
+    restart(story)
+    if has_straggler:
+        Judge(story.world, "r1")
+    story.world.clock.run(5 * SETTLED_S)
+    chosen = story.call(ChooseVersion(job=HEAD, keys=["k"]), Chosen)
+    assert (chosen.version, chosen.is_firm) == ("r2", False)
+    with pytest.raises(NotFound, match="read round 1, which ran under version 'r1'"):
+        story.call(FindKey(job=HEAD, key="k"), int)
+    assert story.call(FindKey(job=HEAD, key="k", version="r1"), int) == 1
+    assert story.call(replace(story.submit("k"), version="r1"), int) == 1
+    assert story.call(story.submit("k"), int) == 2
+
+
+def test_a_roll_back_brings_the_grades_back_and_they_outlast_its_workers(story):
+    roll_out(story).leave()
+    back = Judge(story.world, "r1")
+    story.world.clock.run(SETTLED_S)
+    back.leave()
+    story.world.clock.run(SETTLED_S)
+    assert story.call(FindKey(job=HEAD, key="k"), int) == story.call(story.submit("k"), int) == 1
+
+
+def test_a_job_that_was_given_a_version_has_moved_on_to_it(story):
+    old = Judge(story.world, "r1")
+    assert story.seal("k").version == "r1"
+    old.leave()
+    change(story, version="r2")
+    with pytest.raises(Conflict, match="read round 1"):
+        story.call(FindKey(job=HEAD, key="k", version="r2"), int)
+    for version in "r2", None:
+        change(story, version=version)
+        with pytest.raises(NotFound, match="read round 1"):
+            story.call(FindKey(job=HEAD, key="k"), int)
+
+
+@pytest.mark.parametrize(("has_graded", "version"), [(True, "r2"), (False, "r1")])
+def test_a_closed_job_is_read_under_the_last_version_if_that_graded_it(story, has_graded, version):
+    roll_out(story)
+    assert not has_graded or story.seal("other").version == "r2"
+    story.call(ChangeJob(job=HEAD, client=b"c", serial=next(serials), state="closed"))
+    assert story.call(ChooseVersion(job=HEAD, keys=["k"]), Chosen).version == version
+
+
+def test_a_closed_job_gives_the_grades_of_the_version_that_finished_its_queue(story):
+    old = Judge(story.world, "r1")
+    assert story.seal("k").version == "r1"
+    old.leave()
+    story.world.clock.run(SETTLED_S)
+    assert story.call(replace(story.submit("last"), is_backlog=True, is_chosen=True), int) == 2
+    story.call(ChangeJob(job=HEAD, client=b"c", serial=next(serials), state="closed"))
+    Judge(story.world, "r2")
+    story.world.clock.run(SETTLED_S)
+    assert version_of(story, begin(story, FindKey(job=HEAD, key="last"))) == "r2"
+
+
+def test_a_queued_key_gets_no_second_round_while_the_named_versions_workers_reconnect(story):
+    story.call(ChangeJob(job=HEAD, client=b"c", serial=next(serials), state="paused"))
+    assert story.call(story.submit("k"), int) == 1
+    restart(story)
+    task = begin(story, replace(story.submit("k"), version="r1"))
+    story.world.clock.run(1)
+    Judge(story.world, "r1")
+    assert story.finish(task) == 1
+    assert story.call(story.submit("other"), int) == 2
+    assert story.call(replace(story.submit("other"), version="nobody has this"), int) == 3
 
 
 @pytest.fixture

@@ -250,7 +250,7 @@ class Job:
         until the round has settled, and not for earlier ones.
         """
         if key is not None and round is None:
-            namings = [named.filled_from(self._named) for named in self._namings]
+            before = len(self._namings) - 1
             timeout = self._connection.timeout if timeout is ... else timeout
             number, left_s = await once_fed(
                 partial(self._find, key), math.inf if timeout is None else timeout
@@ -260,7 +260,7 @@ class Job:
             seal = await self.seal(number, timeout and left_s, ordered=ordered)
             if seal.key != key_text(key):
                 raise Conflict(lost_round(seal.record))
-            return checked(seal, namings)
+            return checked(seal, self._namings[before:])
         if key is not None or round is None:
             raise Invalid("give either a round's number or key=")
         if round < 1:

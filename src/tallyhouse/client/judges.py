@@ -28,11 +28,5 @@ class Named(NamedTuple):
         check_name("version", name := unwrapped(version))
         return Named(version_named(name), self.needs)
 
-    def filled_from(self, present: "Named") -> "Named":
-        """An earlier naming that left something open does not excuse others than those now named."""
-        return Named(
-            present.version if self.version == UNDECIDED else self.version, self.needs or present.needs
-        )
-
     def gave(self, seal: SealRecord) -> bool:
         return has_judges(seal, self.version, self.needs)

@@ -22,7 +22,7 @@ from tallyhouse.errors import (
     TallyhouseError,
     Unavailable,
 )
-from tallyhouse.model.job import UNDECIDED, describe_version
+from tallyhouse.model.job import UNDECIDED
 from tallyhouse.replica.following.asking import Asking
 from tallyhouse.replica.history import keys, questions, repeats
 from tallyhouse.replica.history.archive import Archive
@@ -37,7 +37,7 @@ from tallyhouse.rounds.leading.starting.versions import Versions
 from tallyhouse.rounds.replicated.bulk import submits
 from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, NewKeys, Rebind, Reuse
-from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of
+from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of, look_again
 from tallyhouse.rounds.replicated.records import Asked, label_of, request_label
 from tallyhouse.rounds.replicated.shard_state import Answer
 from tallyhouse.rounds.replicated.specs import check_input
@@ -137,13 +137,12 @@ class Intake:
             return 0
         if not rounds:
             raise NotFound(f"job {job.name!r} has no round with key {call.key!r:.220}")
-        in_doubt = [] if questions.has_one_answer(job, rounds) else [rounds]
-        answer = questions.answer_of(await self._judges(job, call, in_doubt), rounds)
-        if questions.names_version(call) and questions.is_unattributed(answer):
-            raise Conflict(
-                f"key {call.key!r} has no round by {describe_version(call.version)}; "
-                f"round {answer.round} does not say which version graded it"
-            )
+        judges = self._judges_now(job, call)
+        answer = questions.answer_of(judges, rounds)
+        if questions.is_outdated(judges, answer) or not questions.has_one_answer(job, rounds):
+            answer = questions.answer_of(judges := await self._judges(job, call, [rounds]), rounds)
+        if questions.is_outdated(judges, answer):
+            raise questions.refusal_of_outdated(job, call, answer)
         return answer.round
 
     async def drain(self, job_id: int) -> None:
@@ -164,12 +163,13 @@ class Intake:
         if not job.takes_inputs:
             by_key = (await self._rounds_by_key(job, call.keys)).values()
             if not any(map(questions.is_unbound, chain(*by_key))):  # or else it has yet to run its queue
-                return Chosen(questions.stored_version(job, by_key, []) or None, tags, submitted)
+                present = self._leader().fleet.versions.present(job)
+                return Chosen(questions.stored_version(job, by_key, present) or None, tags, submitted)
         graders = await self._graders(job, call.keys)
         sample = await self._await_choice(job, graders, call.keys)
         versions = self._leader().fleet.versions
         if (version := versions.choose(job, graders)) == UNDECIDED:
-            stored = questions.stored_version(job, sample, versions.present(job))
+            stored = questions.stored_version(job, sample, versions.present(job) if sample else [])
             return Chosen(stored, tags, submitted, is_firm=False)
         if job.has_queued and (others := [each for each in job.chosen if each != version]):
             kept = versions.served(job) + versions.returning(job, others)
@@ -436,6 +436,9 @@ class Intake:
         best = questions.round_for(call, input_hash, judges, rounds)
         if best is None or not questions.is_unbound(best) or self._may_take_unbound(job, call, best.round):
             return best, rounds
+        if best.round > job.opened and self._leader().fleet.versions.may_hide(job, call.version):
+            await self._await_return(job, lambda versions: versions.may_hide(job, call.version))
+            raise look_again()  # a second round for a version that is served would pay twice
         if not call.replace and not questions.is_current(input_hash, judges, rounds):
             raise another_input(call, questions.answer_of(judges, rounds).round)
         return None, rounds
@@ -474,7 +477,7 @@ class Intake:
 
     async def _judges(self, job: Job, call: Insisting, by_key: list[list[Asked]]) -> questions.Judges:
         """For a call that one of these rounds may answer, once no fault can be hiding other judges."""
-        if by_key and _is_free(job, call):
+        if by_key and _is_free(job, call) and job.takes_inputs:
             stored = questions.asked_of(job, chain(*by_key))
             grades = {tuple(graders_of(job, rounds)) for rounds in by_key}
 
@@ -498,7 +501,7 @@ class Intake:
             if clock > self._waiting_since.setdefault(job.id, clock) + REGATHER_S:
                 raise Unavailable(
                     "the cluster has yet to hear which versions its workers have; "
-                    "a call that names one need not wait"
+                    "a call that names one for a graded key need not wait"
                 )
             await asyncio.sleep(RECOUNT_S)
             if not is_in_doubt(self._leader().fleet.versions):
@@ -528,7 +531,7 @@ class Intake:
 
 def _is_free(job: Job, call: Insisting) -> bool:
     """Whether the versions that are served decide which rounds answer it."""
-    return job.spec.version is None and call.version == UNDECIDED and job.takes_inputs
+    return job.spec.version is None and call.version == UNDECIDED
 
 
 def _with_known_hash(call: Submit, last: Asked | None) -> Submit:

@@ -45,6 +45,7 @@ from tallyhouse.replica.leader_probe import LeaderProbe
 from tallyhouse.replica.listing import page_of
 from tallyhouse.replica.round_errors import RoundErrors
 from tallyhouse.replica.routes import Routes
+from tallyhouse.replica.served import ServedLog
 from tallyhouse.replica.service import StoredShard
 from tallyhouse.replica.starvation import Starvation
 from tallyhouse.replica.strain import Strain
@@ -156,6 +157,8 @@ class ShardApp(App):
         self._leader_probe = LeaderProbe(replica)
         self._turns, self._unshelver = Turns(), Unshelver(shard, self.archive)
         self._unspooler = Unspooler(shard, self.archive, self._commit)
+        self._served = ServedLog(shard, self._commit)
+        self._surroundings.on_supply = self._served.wake
         self._objects = Objects(shard, self.archive, self._commit)
         self._feeder = Feeder(
             shard, self.archive, Sources(self.archive, shard.recent), self._objects, self._commit
@@ -197,6 +200,7 @@ class ShardApp(App):
             tasks.create_task(self._mind_strain())
             tasks.create_task(self._anchor.run())
             tasks.create_task(withdrawn.stop_at_timeouts(self.service, self._clock, self._change_fully))
+            tasks.create_task(self._served.run())
             tasks.create_task(self._unshelver.run())
             tasks.create_task(self._unspooler.run())
             tasks.create_task(self._objects.run())

@@ -208,8 +208,8 @@ async def export_seal(x: Exchange, job: JobInfo) -> bytes:
 async def stream_seals(x: Exchange) -> None:
     """Server-sent events: a `seal` for each round, in order, and then `end` once the job is closed.
 
-    After an `error` event or a lost connection, send the last whole event's `id` to any node as `Last-Event-ID`.
-    Unless it is `ordered`, answers come as they settle, and some may then come a second time.
+    After an `error` event or a lost connection, send the last whole event's `id` to any node as
+    `Last-Event-ID`. Unless it is `ordered`, answers come as they settle, and some may then come again.
     """
     if last := x.request.headers.get("Last-Event-ID"):
         match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})", last)

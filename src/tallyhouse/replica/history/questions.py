@@ -12,12 +12,12 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from tallyhouse import limits
-from tallyhouse.errors import Conflict, JobClosed
+from tallyhouse.errors import Conflict, JobClosed, NotFound, TallyhouseError
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
 from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
-from tallyhouse.wire.calls import Insisting, Submit
+from tallyhouse.wire.calls import FindKey, Insisting, Submit
 
 
 class Judges(NamedTuple):
@@ -47,8 +47,8 @@ def names_version(call: Insisting) -> bool:
     return bool(call.version) and not call.is_chosen
 
 
-def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Judges:
-    """If neither the job nor the call names a version, any that is served will do, or with none served, any.
+def judges_for(job: Job, call: Insisting, present: Collection[str | None]) -> Judges:
+    """If neither the job nor the call names a version, any that is `present` will do, or with none, any.
 
     Raises Conflict if the call insists on judges that the job does not have.
     """
@@ -56,7 +56,7 @@ def judges_for(job: Job, call: Insisting, served: Collection[str | None]) -> Jud
     spec = job.spec
     if spec.version is not None:
         return Judges(frozenset([spec.version]), spec.need.tags)
-    versions = served if call.version == UNDECIDED else [call.version]
+    versions = present if call.version == UNDECIDED else [call.version]
     is_named = names_version(call)
     return Judges(frozenset([*versions, UNDECIDED]) if versions else None, spec.need.tags, is_named)
 
@@ -120,6 +120,24 @@ def answer_of(judges: Judges, rounds: list[Asked]) -> Asked:
     return _best_of([asked for asked in theirs if asked.input_hash == theirs[0].input_hash])
 
 
+def is_outdated(judges: Judges, answer: Asked) -> bool:
+    """Whether a key's answer is a grade by others than these judges."""
+    return answer.status in ("complete", "partial") and not judges.were_asked(answer)
+
+
+def refusal_of_outdated(job: Job, call: FindKey, answer: Asked) -> TallyhouseError:
+    if is_unattributed(answer) and names_version(call):
+        return Conflict(
+            f"key {call.key!r} has no round by {describe_version(call.version)}; "
+            f"round {answer.round} does not say which version graded it"
+        )
+    return (NotFound if call.version == UNDECIDED and call.needs is None else Conflict)(
+        f"key {call.key!r} has no round under the present version and needs of job {job.name!r}. Submit it "
+        f"again, or read round {answer.round}, which ran under {describe_version(answer.version)} and needs "
+        f"{list(answer.needs or ())}"
+    )
+
+
 def has_one_answer(job: Job, rounds: list[Asked]) -> bool:
     """Whether the key's seal is the same whichever versions are served."""
     if len(rounds) < 2:
@@ -173,7 +191,7 @@ def stored_version(job: Job, by_key: Iterable[list[Asked]], present: list[str | 
     """Whose rounds a run reads while no version is served, which costs nothing. UNDECIDED if none has any.
 
     It is the one that has graded most of these keys. A closed job can ask no more, so short rounds count too.
-    If some versions are `present`, with too few workers as yet, it is one of those.
+    If some versions are `present`, it is one of those.
     """
     graded, asked = Counter[str | None](), Counter[str | None]()
     for rounds in by_key:
@@ -196,5 +214,5 @@ def check_not_closed_on_another(job: Job, call: Submit, rounds: list[Asked]) -> 
     if others := graders_of(job, [each for each in rounds if each.input_hash == input_hash_of(call)]):
         raise JobClosed(
             f"job {job.name!r} is closed, and {describe_version(others[0])} graded key {call.key!r}. "
-            "A call keeps to one version, so name that one, or read the key's seal"
+            "A call keeps to one version, so name that one"
         )

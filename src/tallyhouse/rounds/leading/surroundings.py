@@ -40,6 +40,7 @@ class Surroundings:
     is_disk_behind: bool = False  # with its history, which is then given nothing that can wait
     marks: NameMarks = field(default_factory=NameMarks)
     on_error: Callable[[int, Exception], None] = _fail  # in a look at the round with this key
+    on_supply: Callable[[], None] = lambda: None  # a gateway has counted some workers anew
 
     def wall_time_at(self, clock: float) -> float:
         """The process may have stalled since the shard's clock read that."""

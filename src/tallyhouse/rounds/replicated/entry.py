@@ -116,6 +116,13 @@ class Rebind(Struct, tag=True):
     instead_of: list[str | None]
 
 
+class Served(Struct, tag=True):
+    """These jobs now have their floor of workers of these versions: see replica/served.py."""
+
+    jobs: list[int]
+    versions: tuple[str | None, ...]
+
+
 Command = (
     CreateJob
     | CheckedSubmit
@@ -130,6 +137,7 @@ Command = (
     | TrimJob
     | ObjectCommand
     | Feed
+    | Served
 )
 
 

@@ -102,7 +102,7 @@ class Jobs(JobTable):
             return known_round
         self._check_lookup(job, call, command.replaces, command.checked)
         if job.spool.rows and job.spool.may_have_after(label, command.searched):
-            raise _look_again()
+            raise look_again()
         self._check_call(job, call)
         self._check_objects(
             job, own_input(job.spec, call.input) if call.source and call.input else call.input
@@ -142,10 +142,10 @@ class Jobs(JobTable):
         self._check_lookup(job, call, command.latest, command.checked)
         if command.round > job.opened and not job.has_settled(command.round):
             if command.round > job.submitted or job.queued(command.round).is_withdrawn:
-                raise _look_again()
+                raise look_again()
             spools.share(job, command.round, call)
         elif command.binds:
-            raise _look_again()
+            raise look_again()
         else:
             self._share_open(job, command.round, call)
         if command.order:
@@ -162,7 +162,7 @@ class Jobs(JobTable):
 
     def _share_open(self, job: Job, number: int, call: Submit) -> None:
         if self.passes_over(job, number, call):
-            raise _look_again()
+            raise look_again()
         if self.format > 4 and (round_ := self.open.get(round_key(job.id, number))):
             self.originals.keep([round_.key])
             round_.asked = replace(round_.asked, owners=owners_with(round_.asked, call))
@@ -281,6 +281,8 @@ class Jobs(JobTable):
             stretches.note_change(job, spec)
         if spec.keep != job.spec.keep:
             pins.note_keep(job)
+        if self.format > 9:
+            binding.note_change(job, spec)
         job.spec = spec
         if job.following:
             links.note_change(self, job, call)
@@ -347,7 +349,7 @@ class Jobs(JobTable):
         """That what the leader found of the call's label still holds."""
         retired = job.retired_place if self.format > 4 else job.retired
         if job.labels.get(label_of(call), (0, b""))[0] > latest or retired > checked:
-            raise _look_again()
+            raise look_again()
         check_fresh(job, call)
 
     def _free_label(self, job: Job, queued: Queued, number: int, freed: set[bytes]) -> None:
@@ -515,7 +517,7 @@ def _used_up(job: Job) -> str:
     return f"job {job.name!r} has its limit of {limits.ROUNDS:,} rounds; go on in a new job"
 
 
-def _look_again() -> Unavailable:
+def look_again() -> Unavailable:
     return Unavailable("the key must be looked up again")
 
 

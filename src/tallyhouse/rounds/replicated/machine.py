@@ -54,6 +54,7 @@ from tallyhouse.rounds.replicated.entry import (
     Rebind,
     Reuse,
     SealWithdrawn,
+    Served,
     Skip,
     Unspool,
 )
@@ -347,6 +348,8 @@ class Machine(ShardState):
                 return cancels.seal_withdrawn(self.jobs, command, self.clock)
             if isinstance(command, Rebind):
                 return self.jobs.rebind(command)
+            if isinstance(command, Served):
+                return binding.note_served(self.jobs, command)
             if isinstance(command, TrimJob):
                 return trims.apply(self.jobs, command, self.clock, self.seq)
             if isinstance(command, ObjectCommand):

@@ -190,6 +190,7 @@ class Job(Struct, array_like=True):
     has_beside: bool = False  # any record of beside.py's, since format 10
     arrivals: tuple[tuple[int, float], ...] = ()  # of its unsealed rounds' inputs: see times.py
     untimed: int = 0  # the rounds up to this one were submitted before format 10
+    served: tuple[str | None, ...] = ()  # the versions that last were, if known: see replica/served.py
 
     @property
     def trimmed(self) -> int:

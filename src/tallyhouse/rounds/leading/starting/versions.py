@@ -5,8 +5,8 @@ A version is **served** while the job's floor of its workers is live, leaving ou
 **An input that names no version takes the only one served, or the only served one that has graded the job.**
 If that leaves several, nothing is guessed: a call is refused, and a queued input stays queued.
 
-**While none is served, a stored round answers such an input only once the leader is sure of that:** see
-`may_hide_rival`. Otherwise a restart would bring back the grades of a version that has been replaced.
+**While none is served, only the rounds of a version that last was can answer such an input:** see `present`.
+The log may be a moment behind, so the leader must also be sure that none is: see `may_hide_rival`.
 
 **The inputs of a backlog stay queued until their version is served.** A single submit starts all the same.
 They also wait while too many of those workers are benched. One that is due a probe is not, so that wait ends.
@@ -53,9 +53,23 @@ class Versions:
         return _at_floor(job.spec, self._fleet.staying(job.spec))
 
     def present(self, job: Job) -> list[Version]:
-        """Those whose stored grades may be read: the served ones, or else any that have a worker."""
+        """Those whose stored grades may be read, or none if any may.
+
+        They are the served ones, or else any that have a worker, or else those that were last served.
+        A straggler does not bring back a version that the job has moved on from.
+        """
+        if not job.takes_inputs:  # it can ask no more, so one that never graded it has replaced nothing
+            return [] if set(job.served).isdisjoint(job.known_graders) else list(job.served)
         staying = self._fleet.staying(job.spec)
-        return _at_floor(job.spec, staying) or [version for version, count in staying.items() if count]
+        replaced = set(job.known_graders).difference(job.served) if job.served else ()
+        arriving = [version for version, count in staying.items() if count and version not in replaced]
+        return _at_floor(job.spec, staying) or arriving or list(job.served)
+
+    def may_hide(self, job: Job, version: Version) -> bool:
+        """Whether that one may be unserved only because its workers are uncounted or reconnecting."""
+        if version in self.served(job):
+            return False
+        return self._fleet.is_uncounted(job.spec) or version in self.returning(job, [version])
 
     def choose(self, job: Job, graders: Collection[Version]) -> Version:
         """For a call that names none. UNDECIDED if none is served."""

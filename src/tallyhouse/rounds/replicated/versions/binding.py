@@ -1,14 +1,15 @@
-"""Keeps a backlog that named no version to one, and lists the versions that have graded a job.
+"""Keeps a backlog that named no version to one, and lists the versions that have graded or served a job.
 
 The leader chooses: see leading/starting/versions.py.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from tallyhouse.model.job import UNDECIDED
+from tallyhouse.model.job import ANY_VERSION, UNDECIDED, JobSpec
 from tallyhouse.model.seal import SealRecord
+from tallyhouse.rounds.replicated.entry import Served
 from tallyhouse.rounds.replicated.parts.spool import Terms
 from tallyhouse.rounds.replicated.state import Job, Queued, bound_of
 from tallyhouse.wire.calls import Submit
@@ -35,6 +36,8 @@ def note_chosen(job: Job, version: str | None) -> None:
 
 def bind_at_opening(job: Job, version: str | None) -> None:
     """The first input of a backlog that has no version gives its own to the rest."""
+    if job.closing and job.served and version not in (*job.served, UNDECIDED):
+        job.served = (*job.served, version)  # the leader logs no more for it
     if job.queue and job.spec.version is None and version != UNDECIDED:
         head = job.queue[0]
         if head.bound_version == UNDECIDED and not (head.is_single or head.is_withdrawn):
@@ -66,3 +69,18 @@ def note_graders(job: Job, seals: list[SealRecord]) -> None:
     if new:
         graders = tuple(dict.fromkeys([*job.known_graders, *new]))
         job.graders = graders if len(graders) <= MOST_GRADERS else (UNDECIDED, *graders[1 - MOST_GRADERS :])
+
+
+def note_served(jobs: Mapping[int, Job], command: Served) -> int:
+    for job in filter(None, map(jobs.get, command.jobs)):
+        if job.spec.version is None and job.takes_inputs:
+            job.served = command.versions
+    return len(command.jobs)
+
+
+def note_change(job: Job, spec: JobSpec) -> None:
+    """A job that is given a version has moved on to that one, even if it later names none."""
+    if spec.version not in (None, job.spec.version):
+        job.served = ()
+    elif spec.version is None and job.spec.version not in (None, ANY_VERSION):
+        job.served = (job.spec.version,)
