@@ -363,3 +363,14 @@ async def test_calls_leave_a_silent_front_as_soon_as_another_says_that_it_was_de
                         for link in other.links:
                             link.send(NewLeader(1, other.name, first.name))
                 assert await call != first.name
+
+
+def test_a_silence_does_not_hide_the_cause_that_a_node_stated():
+    deadline = connection.Deadline(1, "no answer", lambda: 0.0)
+    deadline.note("node a went silent")
+    deadline.note("node b: its disk is full", is_stated=True)
+    deadline.note("node a went silent"), deadline.note("node c went silent")
+    assert str(deadline.error()) == "no answer within 1 s: node b: its disk is full; then node c went silent"
+    deadline.cause = ""
+    deadline.note("node a went silent")
+    assert deadline.cause == "node a went silent"

@@ -3,7 +3,7 @@
 import asyncio
 
 from tallyhouse.errors import Overloaded
-from tallyhouse.wire.calls import Taken
+from tallyhouse.wire.calls import Refusal, Taken
 from tests.client.scripted import add, scripted_map
 from tests.model.test_explain import sealed
 
@@ -41,5 +41,22 @@ def test_a_refusal_that_comes_after_the_last_round_lost_its_workers_does_not_han
         async with scripted_map(submit, read) as mapper:
             lost = add(mapper, "lost")
             await mapper.until(lambda: [item.outcome for item in mapper.window.items] == [*seals.values()])
+
+    asyncio.run(run())
+
+
+def test_an_input_that_names_a_missing_object_is_an_error_and_is_not_sent_again():
+    sent = []
+
+    async def submit(call):
+        sent.extend(call.submits)
+        await asyncio.sleep(0)
+        return Taken([Refusal("NotFound", "the object is another job's") for _ in call.submits], 0, 0, 0, "")
+
+    async def run():
+        async with scripted_map(submit, lambda after: asyncio.Future()) as mapper:
+            item = add(mapper, "a")
+            await mapper.until(lambda: item.is_done)
+            assert "another job's" in str(item.outcome) and len(sent) == 1
 
     asyncio.run(run())

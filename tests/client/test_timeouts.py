@@ -33,3 +33,31 @@ def test_with_no_workers_its_inputs_are_withdrawn_and_count_as_no_short_round(cr
     job = crew.job(th.Sum(), fanout=1, deadline=100)
     assert [seal.cancelled for seal in job.map({"a": 0, "b": 1}, timeout=1)] == [True, True]
     assert job.info().short == 0
+
+
+def test_it_does_not_wait_for_rounds_that_another_call_has_asked_for(crew):
+    crew.hire(lambda task, _: asyncio.sleep(task.input, 1), 1, slots=1)
+    job = crew.job(th.Sum(), fanout=1, deadline=200)
+    job.submit(0, key="graded").result(30)
+    others = {"open": 150, "queued": 150}
+    job.enqueue(others)
+    seals = list(job.map(others | {"own": 150, "graded": 0}, timeout=1))
+    assert [(seal.round, seal.status) for seal in seals] == [(0, "short")] * 2 + [
+        (4, "short"),
+        (1, "complete"),
+    ]
+    left = seals[0]
+    assert (left.key, left.contributors(), left.values(), left.to_dict()["value"]) == ("open", [], [], None)
+    with pytest.raises(th.ShortRound, match="short"):
+        left.value  # noqa: B018
+    assert "withdrawn" in str(left.explain()) and [job.progress(n).round for n in (2, 3)] == [2, 3]
+
+
+def test_it_does_not_wait_for_a_followers_source(crew):
+    crew.hire(lambda task, _: asyncio.sleep(0 if task.source else task.input, 1), 1, slots=4)
+    source = crew.job(th.Sum(), fanout=1, deadline=200)
+    follower = crew.job(th.Sum(), fanout=1, deadline=200, source=source)
+    source.enqueue({"a": 0, "b": 0, "slow": 150})
+    follower.seal(key="b", timeout=30)
+    seals = follower.map({"a": 0, "slow": 150, "b": 0}, timeout=1)
+    assert [(seal.key, seal.round) for seal in seals] == [("a", 1), ("slow", 0), ("b", 2)]

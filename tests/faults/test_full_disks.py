@@ -173,19 +173,14 @@ def test_when_all_disks_fill_nothing_is_confirmed_until_there_is_room(rig):
 
 @pytest.mark.parametrize("spares_leader", [False, True])
 def test_calls_name_the_cause_when_too_few_disks_take_writes(rig, spares_leader):
-    def stated_cause():
-        """A timeout gives only its last cause, and a node that the machine holds up states none."""
-        with rig.connect(timeout=2) as client, pytest.raises(TimeoutError) as error:
-            client.job(rig.job.name)
-        return "went silent" not in str(error.value) and str(error.value)
-
     volumes = {name: Volume(rig, name) for name in "abc"}
     spared = rig.leader() if spares_leader else None
     full = [name for name in "abc" if name != spared]
     for name in full:
         volumes[name].fill()
     rig.until(lambda: sum(alarmed(rig, name, f"shard {SHARD}: cannot write the log") for name in full) >= 2)
-    assert "disk" in rig.until(stated_cause)
+    with rig.connect(timeout=2) as client, pytest.raises(TimeoutError, match="disk"):
+        client.job(rig.job.name)
     for name in full:
         volumes[name].free()
     rig.settle()

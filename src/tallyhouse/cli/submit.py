@@ -19,6 +19,7 @@ from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.definition import named_texts
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs, with_row_numbers
 from tallyhouse.cli.seals import HEADING, echo_lines, load_option, seal_line
+from tallyhouse.client.stand_ins import NO_ROUND
 from tallyhouse.client.stowing import most_bytes
 from tallyhouse.client.sync import Client, Job, Run, Seal
 from tallyhouse.client.window import Encoded, Pair, known_keys, sample_of
@@ -60,7 +61,7 @@ class _Tally:
         self.statuses[seal.status] += 1
         self.stopped += seal.cancelled or (seal.closed_by == "cancelled" and not seal.reused)
         if seal.status == "short":
-            self.first_short = self.first_short or seal
+            self.first_short = self.first_short or (None if seal.round == NO_ROUND else seal)
             self.short_keys.append(str(seal.key))
             self.short_versions.add(seal.version)
         else:
@@ -301,8 +302,9 @@ def _summarize(job: str, tally: _Tally) -> None:
     if rounds:
         counts = ", ".join(f"{count:,} {status}" for status, count in sorted(tally.statuses.items()))
         click.echo(f"{counted(rounds, 'round')}: {counts}.", err=True)
-    if first := tally.first_short:
+    if tally.short_keys:
         click.echo(f"Short: {_some(tally.short_keys)}.", err=True)
+    if first := tally.first_short:
         is_by_key = not (first.cancelled or click.get_current_context().params["version"])
         explain = _suggestion(
             "explain", job, *(["--key", str(first.key)] if is_by_key else [str(first.round)])

@@ -4,7 +4,7 @@ One poll asks for them all, and for any later round, so that a new round need no
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Generic, TypeVar
 
 import numpy as np
@@ -44,6 +44,14 @@ class Awaited(Generic[T]):
     def __bool__(self) -> bool:
         return bool(self._items)
 
+    @property
+    def rounds(self) -> list[int]:
+        return list(self._items)
+
+    def give_up(self, numbers: Iterable[int]) -> list[T]:
+        """Returns what was still waiting for those rounds."""
+        return [item for _, item in self._pop([number for number in numbers if number in self._items])]
+
     def add(self, rounds: list[tuple[int, T]], submitted: int, sealed: int) -> list[T]:
         """With the job's highest round and highest sealed one. Returns the items that a recovery has lost."""
         for number, item in rounds:
@@ -54,7 +62,7 @@ class Awaited(Generic[T]):
             new = _bitmap([number for number, _ in rounds], lowest) << (lowest - first)
             self._first, self._wanted = first, (self._wanted and self._wanted << (self._first - first)) | new
         lost = range(submitted + 1, self._first + self._wanted.bit_length()) if self._wanted else ()
-        items = [item for _, item in self._pop([number for number in lost if number in self._items])]
+        items = self.give_up(lost)
         self._known, self._sealed = submitted, sealed
         if (
             self._poll

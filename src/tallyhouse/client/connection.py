@@ -72,7 +72,7 @@ class Deadline:
 
     def __init__(self, timeout: float | None, what: str, clock: Callable[[], float]) -> None:
         self.timeout = math.inf if timeout is None else timeout
-        self.cause = ""
+        self.cause = self._stated = ""
         self._at = clock() + self.timeout
         self._what, self._clock = what, clock
 
@@ -87,6 +87,12 @@ class Deadline:
 
     def limit(self) -> asyncio.Timeout:
         return asyncio.timeout(self.wait_s)
+
+    def note(self, cause: str, is_stated: bool = False) -> None:
+        """What a node has stated is worth more than a silence or a lost link, which are only added to it."""
+        if is_stated or not self.cause:
+            self._stated = cause if is_stated else ""
+        self.cause = cause if is_stated or not self._stated else f"{self._stated}; then {cause}"
 
     def error(self) -> TimeoutError:
         return TimeoutError(f"{self._what} within {self.timeout:g} s" + (self.cause and f": {self.cause}"))
@@ -207,11 +213,11 @@ class Connection(Handler):
                     finally:
                         peer.attempts.pop(limit, None)
             except Unavailable as error:
-                deadline.cause = f"node {peer.node}: {error}"
+                deadline.note(f"node {peer.node}: {error}", is_stated=peer.link.open)
                 self._demote(peer.node)
             except TimeoutError:
                 if peer.suspect:
-                    deadline.cause = f"node {peer.node} went silent"
+                    deadline.note(f"node {peer.node} went silent")
                     silences += 1
             if peer.link.heard - sent > HELD_S:
                 failures = silences = 0
@@ -262,7 +268,7 @@ class Connection(Handler):
             self._check_welcome()
             if deadline.remaining <= 0:
                 causes = [f"node {node}: {error}" for node, error in sorted(self._failures.items())]
-                deadline.cause = "; ".join(causes[:LINKS]) or "no node finished the greeting"
+                deadline.note("; ".join(causes[:LINKS]) or "no node finished the greeting")
                 raise deadline.error()
             self._changed.clear()
             with contextlib.suppress(TimeoutError):

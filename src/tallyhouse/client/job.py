@@ -26,6 +26,7 @@ from tallyhouse.client.keyed_rows import Rows, keyed
 from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.mapping import Mapper, Options
 from tallyhouse.client.maps import Maps
+from tallyhouse.client.pacing import Pacer
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.rounds import Round, Seal, checked
 from tallyhouse.client.stowing import Stower, most_bytes, needs_store
@@ -78,13 +79,13 @@ TURN_ITEMS = 1024  # that an async map handles before other tasks have a turn
 class Job:
     """Made by `Client.job`. It is bound to the job's id, so it never follows a later job of the same name."""
 
-    def __init__(self, connection: Connection, info: JobInfo, named: Named) -> None:
+    def __init__(self, connection: Connection, info: JobInfo, named: Named, pacer: Pacer) -> None:
         self.name: str = info.name
         self.id: int = info.id
         self.spec: JobSpec = info.spec  # as last seen; `info` refreshes it
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
-        self._connection, self._caller = connection, Caller(info.id)
+        self._connection, self._caller, self._pacer = connection, Caller(info.id), pacer
         unlimited = connection.deadline(None)
         self._waiters = Waiters(self._next, self.info, unlimited)
         self._settled = SettledWaiters(
@@ -126,7 +127,9 @@ class Job:
         call.input, call.key, call.after = encode_input(input), key, after
         call.input_hash, call.raw_hash = hashes = hashes_of_input(call.input)
         await self._maps.after_those_left()
-        number = await self._caller.submit(call, self._in_time())
+        deadline = self._connection.deadline(self._connection.timeout)
+        async with self._pacer.turn(self.id, deadline):
+            number = await self._caller.submit(call, partial(self._forward, deadline=deadline))
         before = len(self._namings)
         return Round(self.name, number, key, hashes, self.seal, lambda: [named, *self._namings[before:]])
 
@@ -477,7 +480,10 @@ class Job:
             window,
             Ramp(self.spec.fanout),
             options._replace(
-                meta=meta_to_send(meta), most_bytes=self._most_bytes, seats_each=self.spec.seats_per_worker
+                meta=meta_to_send(meta),
+                most_bytes=self._most_bytes,
+                seats_each=self.spec.seats_per_worker,
+                spec=self.spec,
             ),
         )
 

@@ -96,7 +96,7 @@ class Retries:
         each_key_once: bool = False,
         size_of: Callable[[Item], int] = lambda item: len(item.input),
     ) -> list[Item]:
-        """The next batch. Each of its items must come back by `put_back`, `failed` or `sealed`."""
+        """The next batch. Each of its items must come back by `put_back`, `failed`, `left` or `sealed`."""
         sendable = self.sendable
         batch: list[Item] = []
         keys: set[str] = set()
@@ -129,6 +129,11 @@ class Retries:
             self._recall(item, item.grade or item.seal or error)
         else:
             self._end(item, item.fallback or error)
+
+    def left(self, item: Item, stand_in: SealRecord) -> None:
+        """The run is out of time, and cannot get a seal for it now."""
+        self.running -= 1
+        self._end(item, item.grade or item.seal or stand_in)
 
     def sealed(self, item: Item, seal: SealRecord) -> None:
         item.seal, item.asks = seal, item.asks + 1

@@ -10,6 +10,7 @@ from tallyhouse.blobs import fetched_from
 from tallyhouse.client.details import Details
 from tallyhouse.client.judges import Named
 from tallyhouse.client.seal import BaseSeal
+from tallyhouse.client.stand_ins import NO_ROUND
 from tallyhouse.errors import Conflict, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of, kept_values
 from tallyhouse.model.explaining.seats import Seat, no_input, seats_of
@@ -73,10 +74,14 @@ class Seal(BaseSeal):
 
     async def contributors(self) -> list[Contributor]:
         """Everyone whose result is in the value, by origin and then seat."""
+        if self.round == NO_ROUND:
+            return []
         return contributors_of(await self._details.one(self.round, names=True, values=False))
 
     async def values(self) -> list[Any]:
         """What each contributor sent, in the same order, if the job has `keep_values`."""
+        if self.round == NO_ROUND:
+            return []
         kept = (await self._details.one(self.round, names=False, values=True)).values
         if kept is None and self.fresh + self.late:
             raise NotFound(f"round {self.round} kept no values; give its job keep_values=True")

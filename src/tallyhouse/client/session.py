@@ -11,6 +11,7 @@ from tallyhouse.client.definition import Definition, make_spec, seconds_until
 from tallyhouse.client.job import Job
 from tallyhouse.client.judges import Named
 from tallyhouse.client.maps import leave_maps
+from tallyhouse.client.pacing import Pacer
 from tallyhouse.client.stowing import most_bytes
 from tallyhouse.config.profile import Profile, ProfileSource, load_profile
 from tallyhouse.errors import Invalid
@@ -73,6 +74,7 @@ class Client:
     ) -> None:
         self._settings = profile, node, timeout, store_above
         self._connection: Connection | None = None
+        self._pacer = Pacer()
 
     def __await__(self) -> Generator[Any, None, Self]:
         return self.__aenter__().__await__()
@@ -138,7 +140,7 @@ class Client:
             info := await self._connected.call(call, JobInfo | int | bytes, deadline), int | bytes
         ):
             seen, note = (info, note) if isinstance(info, int) else (seen, info)
-        job = Job(self._connected, info, Named().after(definition))
+        job = Job(self._connected, info, Named().after(definition), self._pacer)
         is_new, is_unused = seen != UNSEEN, not info.submitted and info.state != "closed"
         if is_stored and standing and (is_new or is_unused):  # only a job that exists can have objects
             await job._begin_with(standing, start_at, is_new)

@@ -35,7 +35,7 @@ from tallyhouse.replica.turns import Turns
 from tallyhouse.rounds.leading.leader import Leader
 from tallyhouse.rounds.leading.starting.versions import Versions
 from tallyhouse.rounds.replicated.bulk import submits
-from tallyhouse.rounds.replicated.cancels import owners_with, shared_with
+from tallyhouse.rounds.replicated.cancels import goes_on, owners_with, shared_with
 from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Command, NewKeys, Rebind, Reuse
 from tallyhouse.rounds.replicated.jobs import another_input, check_fresh, input_hash_of, look_again
 from tallyhouse.rounds.replicated.records import Asked, label_of, request_label
@@ -126,7 +126,9 @@ class Intake:
         slowdown = leader.fleet.throttles.trouble(job) or job.over_budget
         lack = self._lack_of_workers(job, call) if leader.sessions.knows_fleet else ""
         held = job.restored_wait or leader.why_held(job)
-        return Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled, held)
+        taken = Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled, held)
+        taken.going_on = [number for number in call.awaited if goes_on(self._shard.machine.jobs, job, number)]
+        return taken
 
     async def find(self, call: FindKey) -> int:
         await self._commit([None])

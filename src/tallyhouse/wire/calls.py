@@ -107,6 +107,7 @@ class SubmitMany(Insisting, kw_only=True):
     """
 
     submits: Annotated[list[Submit], Meta(max_length=BATCH_INPUTS)]
+    awaited: list[int] = []  # rounds, by a run that has stopped its own: see `Taken.going_on`
 
     def __post_init__(self) -> None:
         if any(submit.job != self.job for submit in self.submits):
@@ -134,12 +135,13 @@ class Taken(Struct, array_like=True):
     slowdown: str = ""  # how its tasks' trouble holds it back
     settled: int = 0  # rounds, the sealed ones included
     held: str = ""  # why its queue does not move, if that is for workers, a version or a resume
+    going_on: list[int] = []  # the `awaited` rounds that have not settled, and that no cancel has stopped
 
 
 class FindKey(Insisting, kw_only=True):
     """int: the round of the key's current input by the job's present judges, sealed or not.
 
-    If it has only rounds by other judges, it is the latest of those. NotFound if it has no round.
+    NotFound if it has no round, or only other judges' grades. That is a Conflict if the call names its own.
     A following job answers 0 while that round is still to come from its source.
     """
 

@@ -56,6 +56,16 @@ def disowned(asked: Queued, owner: bytes) -> Queued:
     return replace(asked, owners=tuple(each for each in asked.owners if each != owner))
 
 
+def goes_on(jobs: JobTable, job: Job, number: int) -> bool:
+    """Whether that round is queued or open, and no cancel has reached it."""
+    if job.has_settled(number) or number > job.submitted:
+        return False
+    if number > job.opened:
+        return not job.queued(number).is_withdrawn
+    round_ = jobs.open[round_key(job.id, number)]
+    return not (round_.stopped_with or round_.asked.is_withdrawn)
+
+
 def stop_chosen(jobs: JobTable, job: Job, call: ChangeJob, clock: float) -> None:
     """Now, or else at the run's timeout, when the leader calls again: see replica/withdrawn.py."""
     if call.stop_in is not None and call.owner and all(call.owner != owner for _, owner in job.timeouts):
