@@ -64,7 +64,7 @@ class Twins:
     def seal(self, job):
         self.sealed[job] += 1
         key = round_key(job, self.sealed[job])
-        self.plain[key].seal(), self.native[key].seal()
+        assert self.plain[key].seal() == self.native[key].seal()
         for rounds in self.terms, self.plain, self.native:
             rounds.pop(key - 3, None)
 
@@ -129,7 +129,7 @@ class Twins:
             key: (held.cells, bytes(held.cells), held.accepted_runs) for key, held in self.native.items()
         }
         copies = {key: (bytearray(cells), bytes(view)) for key, (cells, _, view) in before.items()}
-        run_rules.record(self.plain, runs), _sheet.record(self.native, runs)
+        assert run_rules.record(self.plain, runs) == _sheet.record(self.native, runs)
         assert copies == {key: (cells, view) for key, (cells, _, view) in before.items()}  # a snapshot's
         self.compare_rounds()
 

@@ -114,9 +114,9 @@ def test_a_worker_that_did_not_ask_gets_the_offer_that_it_knows():
     assert (new.tasks[0].offer.extra, new.core.welcome.notes) == (wire.Extra(timeout_ms=5000), True)
 
 
-def test_a_flood_of_saves_is_logged_a_little_at_a_time_and_refused_past_the_jobs_room(monkeypatch):
-    monkeypatch.setattr(limits, "JOB_STATE_BYTES", 5 * limits.MIB)
+def test_a_flood_of_saves_is_logged_a_little_at_a_time_and_refused_past_the_jobs_room():
     bench = Bench(fanout=30, deadline=600)
+    bench.surroundings.memory_bytes = 5 * limits.MIB * 4 // 3 + 8192  # a job may hold 3/4 of what is left
     bench.job(2, fanout=1)
     workers = bench.hire("abc" * 10, notes=True)
     bench.submit(4)
@@ -135,7 +135,7 @@ def test_a_flood_of_saves_is_logged_a_little_at_a_time_and_refused_past_the_jobs
     held = [len(round_.asked.saved or {}) for round_ in shard.machine.open.values()]
     refusals = [text for worker in workers for text in worker.core.notes.refusals]
     assert max(sizes) < 600_000 and sum(held) == 5 * limits.MIB // 60_259 == 120 - len(refusals)
-    assert "bytes of saved states" in refusals[0]
+    assert "of values and saved states" in refusals[0]
 
 
 def test_a_budget_holds_queued_inputs_until_it_is_raised_even_in_a_job_that_is_closing():

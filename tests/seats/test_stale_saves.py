@@ -3,9 +3,10 @@
 import pytest
 
 from tallyhouse import values
+from tallyhouse.errors import Unavailable
 from tallyhouse.wire.spans import Spans
 from tallyhouse.worker.notebook import Notebook
-from tests.seats.bench import Bench
+from tests.seats.bench import FAIL, Bench
 from tests.seats.test_notes import save
 from tests.seats.test_saves_and_spend import confirm, drain, sent, ticket
 
@@ -183,3 +184,33 @@ def test_a_thawed_gateway_gives_out_no_seat_as_it_was_before_the_freeze(count):
     first.hang_up()
     bench.run(8)
     assert [task.saved for task in second.tasks] == ["last"] * count
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_a_failed_attempt_that_goes_on_saving_does_not_displace_its_successors_first_save(has_election):
+    bench, first = at_work()
+    first.value = FAIL
+    save(bench, first, "first")
+    first.answer()
+    [second] = bench.hire("b", notes=True)
+    bench.run(1)
+    bench.nodes["b"].lag()
+    save(bench, second, "second")
+    bench.run(0.3)
+    save(bench, first, "after it failed")
+    bench.run(0.3)
+    if has_election:
+        bench.elect()
+    bench.nodes["b"].recover()
+    bench.run(1)
+    assert (state(bench), second.core.notes.refusals) == ("second", [])
+
+
+def test_a_task_that_has_failed_by_its_timeout_is_refused_a_save():
+    bench, first = at_work()
+    [task] = first.tasks
+    task.is_timed_out, first.value = True, FAIL
+    first.answer()
+    bench.run(0.5)
+    with pytest.raises(Unavailable, match="task_timeout"):
+        task.save("too late").result(0)

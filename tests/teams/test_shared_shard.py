@@ -45,9 +45,9 @@ def test_inputs_on_disk(monkeypatch):
     assert not spool_refusal(jobs, archive, "modest", room)
 
 
-def test_saved_states(monkeypatch):
-    monkeypatch.setattr(limits, "SHARD_STATE_BYTES", limits.MIB)
+def test_saved_states():
     bench = Bench(fanout=3, deadline=600, team="greedy")
+    bench.surroundings.memory_bytes = limits.MIB * 4 // 3  # one job may hold three quarters
     bench.job(2, fanout=1, team="modest", deadline=600)
     workers = bench.hire("abc", notes=True, slots=16, token=issue(b"secret", "cluster", "worker", team="*"))
     for job, rounds in (1, 8), (2, 1):

@@ -110,6 +110,11 @@ class Base(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()[:DIGEST_BYTES]
 
     @cached_property
+    def size_bytes(self) -> int:
+        """Encoded."""
+        return len(msgspec.msgpack.encode(self))
+
+    @cached_property
     def max_value_bytes(self) -> int:
         """The largest blob accepted: small enough that all the values kept whole fit in a result."""
         fixed_bytes, kept, entries = self.footprint

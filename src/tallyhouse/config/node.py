@@ -247,10 +247,13 @@ class NodeConfig:
         return (self._server.pem(), self._client.pem()) if self._server and self._client else None
 
     def _default_gateways(self) -> int:
-        """Nodes on one host share its cores."""
+        return min(math.ceil(usable_cores() / self.nodes_on_host / CORES_PER_GATEWAY), GATEWAYS)
+
+    @property
+    def nodes_on_host(self) -> int:
+        """They share its cores and its memory."""
         hosts = {name: endpoint(address, 0)[0] for name, address in self.settings.nodes.items()}
-        cores = usable_cores() / list(hosts.values()).count(hosts[self.name])
-        return min(math.ceil(cores / CORES_PER_GATEWAY), GATEWAYS)
+        return list(hosts.values()).count(hosts[self.name])
 
 
 def load_node(folder: str | os.PathLike[str]) -> NodeConfig:

@@ -43,6 +43,7 @@ from tallyhouse.replica.history.unspooling import Unspooler, sparing_others
 from tallyhouse.replica.intake import Intake
 from tallyhouse.replica.leader_probe import LeaderProbe
 from tallyhouse.replica.listing import page_of
+from tallyhouse.replica.memory_budgets import MemoryBudgets
 from tallyhouse.replica.round_errors import RoundErrors
 from tallyhouse.replica.routes import Routes
 from tallyhouse.replica.served import ServedLog
@@ -102,7 +103,7 @@ from tallyhouse.wire.calls import (
     TrimJob,
 )
 from tallyhouse.wire.clock import ClockEstimate
-from tallyhouse.wire.disks import DiskRoom
+from tallyhouse.wire.disks import DiskRoom, MemoryRoom
 from tallyhouse.wire.history import HistoryCall, ReadLineage, Reinstate
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 from tallyhouse.wire.pins import PinCall
@@ -120,7 +121,7 @@ log = logging.getLogger(__name__)
 class ShardApp(App):
     service: StoredShard
     calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall | PinCall
-    notices = Routes.notices | Clock | ClockEstimate | DiskRoom
+    notices = Routes.notices | Clock | ClockEstimate | DiskRoom | MemoryRoom
 
     def __init__(self, replica: Replica) -> None:
         super().__init__(replica)
@@ -164,7 +165,7 @@ class ShardApp(App):
             shard, self.archive, Sources(self.archive, shard.recent), self._objects, self._commit
         )
         self._reinstater = Reinstater(shard, self.archive, peers, self._barrier)
-        self._disks = Disks(config.name, self.archive)
+        self._disks, self._budgets = Disks(config.name, self.archive), MemoryBudgets(config)
         self._surroundings.disk_refusal = lambda job: self._disks.share_refusal(job, replica.mesh.view)
         self._intake = Intake(
             shard, self.archive, self._leader, self._commit, self._turns, self._disks, self._objects
@@ -226,6 +227,8 @@ class ShardApp(App):
                 self._anchor.hear(message, monotonic())
         elif isinstance(message, DiskRoom):
             self._disks.hear(link, message)
+        elif isinstance(message, MemoryRoom):
+            self._budgets.hear(link, message)
         elif not isinstance(message, Clock):
             self._routes.notice(link, message)
         elif not self.service.leader and self.replica.host.status().leader == link.greeting.node:
@@ -549,7 +552,11 @@ class ShardApp(App):
         is_starved |= self._crowding.is_unfit(self._surroundings.network_lag_s, monotonic())
         self.replica.host.set_shortage(SHORT_OF_DISK if blocked else SHORT_OF_CPU if is_starved else 0)
         self._disks.tell(self._peers())
-        self._surroundings.blocked = self._disks.refusal(self.replica.host.status().members)
+        members = self.replica.host.status().members
+        self._surroundings.blocked = self._disks.refusal(members)
+        self._surroundings.memory_bytes = self._budgets.exchange(
+            self._peers(), self.replica.mesh.view, members
+        )
         self._surroundings.is_disk_behind = self.archive.is_behind
         self._surroundings.phase = self.service.clock.read(monotonic()) - time.time()
         view = self.replica.mesh.view

@@ -1,5 +1,6 @@
-"""What a shard's replicas tell each other about their disks."""
+"""What a shard's replicas tell each other about their disks and their memory."""
 
+from tallyhouse.formats.older import Since
 from tallyhouse.limits import MIB
 from tallyhouse.wire.mesh import Notice
 
@@ -9,3 +10,8 @@ UNWRITABLE = "history cannot be written"  # how that alarm begins
 
 class DiskRoom(Notice):
     free_bytes: int
+
+
+@Since(10)
+class MemoryRoom(Notice):
+    budget_bytes: int

@@ -21,7 +21,7 @@ from tallyhouse.transfers.blobs import Blobs, Data
 from tallyhouse.wire.mesh import SHARD_BITS
 from tallyhouse.wire.objects import has_references
 from tallyhouse.wire.worker import Offer
-from tallyhouse.worker.confirmations import LEFT, Confirmation
+from tallyhouse.worker.confirmations import LEFT, Answer, Confirmation
 from tallyhouse.worker.process import log
 from tallyhouse.worker.stored import blobs_of, encode_state
 
@@ -214,6 +214,10 @@ class Task(Struct, gc=False, eq=False):
 
         It does not wait. To know that the state is kept, await what it returns, or call its `result()`.
         """
+        if self.is_timed_out and (self.sent or self.outcome):
+            refused: Confirmation[None] = Confirmation()
+            refused.settle(Answer("the task has run past its task_timeout, and its seat has passed on"))
+            return refused
         self.state = encode_state(state, self.host.has_store)
         return self._send(TaskNote(self.ticket, self.state))
 

@@ -22,6 +22,7 @@ AHEAD_INPUTS = 4096  # that a follower queues in memory. The rest of its backlog
 STEP_INPUTS = 1024  # of all jobs, in one commit
 STEP_BYTES = 2 * limits.MIB
 STEP_JOBS = 64
+FULL_LOOK_S = 1.0
 RETRY_S = 0.05
 JOB_LOOK_S = 0.00001  # between looks, for each follower, which bounds the work
 
@@ -40,6 +41,7 @@ class Feeder:
         self._is_needed = asyncio.Event()
         self._trace: int | None = None  # the machine's, at the last wake
         self._turns: deque[int] = deque()
+        self._timer: asyncio.TimerHandle | None = None
 
     def flush(self) -> None:
         """Only an entry gives a follower seals or room."""
@@ -106,8 +108,16 @@ class Feeder:
         if not after and inputs[0].source and inputs[0].source.withheld == "expired":
             oldest = await self._sources.oldest_kept(source, unfed)
             return Feed(job.id, oldest, after, [])  # it begins with what its source still has
-        del inputs[count_fitting(jobs, job, map(jobs.held.cost_of_asked, inputs), size) :]
+        del inputs[count_fitting(self._shard, job, map(jobs.held.cost_of_asked, inputs), size) :]
+        if not (inputs or job.queue) and job.runs:
+            self._look_again_soon()
         return Feed(job.id, first, after, await self._with_earlier(job, inputs)) if inputs else None
+
+    def _look_again_soon(self) -> None:
+        """On a full shard a follower gets room once it has workers, and no entry tells of those."""
+        if self._timer:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(FULL_LOOK_S, self._is_needed.set)
 
     async def _with_earlier(self, job: Job, inputs: list[Queued]) -> list[Queued]:
         """Each lists its key's earlier rounds, so they end before any key that comes twice."""

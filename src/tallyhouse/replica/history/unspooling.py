@@ -31,6 +31,7 @@ READ_BYTES = 256 << 10  # of blocks, that are decoded in one turn of the loop
 AHEAD_SHARE = 0.5  # of the inputs that a job may queue in memory, under which it gets more
 RESERVE_BYTES = 1024 * limits.MIB  # of disk, which spools leave free
 SMALL_SHARE = 8  # the part of the rest that a team may spool, however much others have
+TINY_BYTES = 1024  # an input that a job gets even if it cannot start, as a withdrawn one must still seal
 
 LOST = Queued(b"", None, b"", is_withdrawn=True)
 
@@ -125,14 +126,14 @@ class Unspooler:
             return None
         numbers = range(first, first + min(count, len(spool), limits.QUEUED_INPUTS - len(job.queue)))
         least_costs = (spool.bytes_of(number) + jobs.held.record_bytes for number in numbers)
-        numbers = numbers[: count_fitting(jobs, job, least_costs, size)]
+        numbers = numbers[: count_fitting(self._shard, job, least_costs, size)]
         found = await read(self._archive, job, numbers, whole=True)
         if not numbers or job.spool is not spool or spool.first != first:
             return None
         inputs = [found.get(number, LOST) for number in numbers]
         for number, queued in found.items():
             queued.input = queued.input if spool.bytes_of(number) else b""
-        del inputs[count_fitting(jobs, job, map(jobs.held.cost_of_asked, inputs), size) or 1 :]
+        del inputs[count_fitting(self._shard, job, map(jobs.held.cost_of_asked, inputs), size) or 1 :]
         if lost := [number for number in numbers[: len(inputs)] if number not in found]:
             log.error(
                 "job %r: history has lost %d queued inputs from round %d, which will seal as cancelled",
@@ -141,11 +142,22 @@ class Unspooler:
         return Unspool(job.id, first, inputs)
 
 
-def count_fitting(jobs: Jobs, job: Job, costs: Iterable[int], step_bytes: int) -> int:
+def count_fitting(shard: Shard, job: Job, costs: Iterable[int], step_bytes: int) -> int:
     """How many of its next inputs to move, given the cost of each."""
-    count = total = 0
+    held, count, total = shard.machine.jobs.held, 0, 0
     for cost in costs:
-        if total >= step_bytes or not jobs.held.may_unspool(job, total + cost, is_first=not count):
+        if total >= step_bytes:
             break
+        if held.refusal(job, total + cost):
+            return count or int(not job.queue and _gets_next(shard, job, cost))
         count, total = count + 1, total + cost
     return count
+
+
+def _gets_next(shard: Shard, job: Job, cost: int) -> bool:
+    """For a job with no room and none queued. The input has been accepted, so it must start some time."""
+    held = shard.machine.jobs.held
+    is_idle = job.may_open and not job.open_count
+    if cost <= TINY_BYTES or (is_idle and held.total + cost <= limits.SHARD_INPUT_BYTES):
+        return True
+    return held.has_reserve_for(job, cost) and shard.leader is not None and shard.leader.could_start(job)

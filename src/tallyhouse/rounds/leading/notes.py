@@ -1,14 +1,15 @@
 """Logs tasks' saves and spend, a bounded part in each entry, and gives saved states to next workers."""
 
 import math
-from collections import Counter, deque
+from collections import deque
 
 from tallyhouse import limits
 from tallyhouse.model.notes import SUPERSEDED
-from tallyhouse.model.teams import fits
 from tallyhouse.rounds.leading.open_rounds import OpenRounds
 from tallyhouse.rounds.leading.presence.gateways import SMALL_INPUT_BYTES, Session
+from tallyhouse.rounds.leading.starting.memory import Memory
 from tallyhouse.rounds.replicated.entry import Entry
+from tallyhouse.rounds.replicated.held_bytes import STATE_RECORD_BYTES
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.notes import is_outdated, saved_by, states_of, supersedes
 from tallyhouse.rounds.replicated.objects import pins
@@ -20,7 +21,6 @@ from tallyhouse.wire.mesh import FillSeats, RoundSeats, SeatNote, job_of
 ENTRY_BYTES = 512 << 10
 NOTE_BYTES = 256  # that each counts as, besides its state
 CHARGE_BYTES = 128  # of states, that take as long to apply as one charge
-RECOUNT_S = 0.5
 DEALT_BYTES = 4 * limits.MIB  # of saved states, with one entry
 PASSED_ON = "its seat has passed to another worker, which may have begun from an earlier state"
 
@@ -28,12 +28,9 @@ Answers = list[tuple[Session, SeatNote, str]]  # in order, each with why it was 
 
 
 class Notes:
-    def __init__(self, machine: Machine, rounds: OpenRounds) -> None:
+    def __init__(self, machine: Machine, rounds: OpenRounds, memory: Memory) -> None:
         self.waiting: deque[tuple[Session, SeatNote]] = deque()  # each gateway's window bounds it
-        self._machine, self._rounds = machine, rounds
-        self._held: Counter[int] = Counter()  # by job: bytes of states, and of some that have gone since
-        self._of_teams: Counter[str] = Counter()  # likewise
-        self._total, self._counted_at = 0, -math.inf
+        self._machine, self._rounds, self._memory = machine, rounds, memory
         self._taken: dict[tuple[int, int], Saved] = {}  # for the entry being made, by round and seat
 
     def take(self, entry: Entry) -> tuple[Answers, int]:
@@ -70,15 +67,13 @@ class Notes:
                 return SUPERSEDED
             if lacking := pins.unusable(job, each.note.save):
                 return str(pins.refusal(self._machine.jobs, job, lacking))
-            more = len(each.note.save) - (len(old.state) if old else -NOTE_BYTES)
-            if more > 0 and not self._has_room(job.id, more, entry.clock):
-                return (
-                    f"job {job.name!r} holds {self._held[job.id]:,} bytes of saved states, and its shard "
-                    f"{self._total:,}; the limits are {limits.JOB_STATE_BYTES:,} "
-                    f"and {limits.SHARD_STATE_BYTES:,}"
-                )
+            size = len(each.note.save) + STATE_RECORD_BYTES
+            more = len(each.note.save) - len(old.state) if old else size
+            self._memory.note_state(job, size)
+            if more > 0 and not self._memory.take(job, more):
+                return self._memory.why_full(job)
             entry.notes.append(each)
-            self._taken[each.key, each.seat] = saved_by(each, old)
+            self._taken[each.key, each.seat] = saved_by(each, old, entry.format)
             if self._has_passed_on(each):
                 return PASSED_ON
         return ""
@@ -89,31 +84,6 @@ class Notes:
         return bool(
             open_round and not each.is_held and open_round.seats.attempts.past(each.attempt, 1 << each.seat)
         )
-
-    def _has_room(self, job: int, more: int, clock: float) -> bool:
-        """If so, it is taken."""
-        is_doubtful = self._counted_at == -math.inf or not self._fits(job, more)
-        if is_doubtful and clock > self._counted_at + RECOUNT_S:
-            self._held, self._counted_at = Counter(), clock
-            for key, round_ in self._machine.open.items():
-                for saved in round_.asked.saved.values() if round_.asked.saved else ():
-                    self._held[job_of(key)] += len(saved.state) + NOTE_BYTES
-            self._total, self._of_teams = self._held.total(), Counter()
-            for holder, size in self._held.items():
-                self._of_teams[self._team(holder)] += size
-        if fits := self._fits(job, more):
-            self._held[job] += more
-            self._of_teams[self._team(job)] += more
-            self._total += more
-        return fits
-
-    def _fits(self, job: int, more: int) -> bool:
-        of_team, total = self._of_teams[self._team(job)] + more, self._total + more
-        of_job = self._held[job] + more
-        return of_job <= limits.JOB_STATE_BYTES and fits(of_team, total, limits.SHARD_STATE_BYTES)
-
-    def _team(self, job: int) -> str:
-        return self._machine.jobs[job].spec.team
 
 
 class Resumes:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
+from tallyhouse import limits
 from tallyhouse.rounds.leading.closing.allowance import Stopwatch
 from tallyhouse.rounds.leading.closing.name_marks import NameMarks
 from tallyhouse.rounds.leading.presence.gateways import Name
@@ -23,6 +24,7 @@ class Surroundings:
     is_starved: Callable[[], bool] = lambda: False  # this process: see stalls.py
     blocked: str = ""  # why no round may open
     disk_refusal: Callable[[Job], str] = lambda job: ""  # why none of one job's may
+    memory_bytes: int = 512 * limits.MIB  # its budget: see starting/memory.py
     store_alarm: str = ""  # why this node cannot reach the store
     network_lag_s: float = 0.0  # see replica/crowding.py
     hardware_s: Callable[[], float] = lambda: 0.0  # of the last commit's time, that no shedding would save

@@ -5,6 +5,8 @@
 #include "runs.h"
 #include <structmember.h>
 
+#define LARGE_BYTES (1 << 20) /* past which a buffer grows by a quarter, as unused room may count against a limit */
+
 /* With no view of it, a large buffer grows by moving pages and not by copying them. */
 static int make_room(RoundResults *sheet, Py_ssize_t size) {
     if (sheet->accepted_bytes && Py_REFCNT(sheet->accepted_runs) == 1) {
@@ -25,7 +27,7 @@ static int accept_run(RoundResults *sheet, const Run *run) {
     Py_ssize_t size = sheet->accepted_bytes + run_bytes(run);
     if (size > PyBytes_GET_SIZE(sheet->accepted_runs)) {
         Py_ssize_t usual = sheet->fanout * sizeof(Row) * 5 / 4;
-        if (make_room(sheet, Py_MAX(usual, size * 2)) < 0)
+        if (make_room(sheet, Py_MAX(usual, size + (size < LARGE_BYTES ? size : size / 4))) < 0)
             return -1;
     }
     memcpy(PyBytes_AS_STRING(sheet->accepted_runs) + sheet->accepted_bytes, run, run_bytes(run));
@@ -74,9 +76,10 @@ static PyObject *sheet_blob_bytes(RoundResults *sheet, void *unused) {
 }
 
 static PyObject *sheet_seal(RoundResults *sheet, PyObject *unused) {
+    Py_ssize_t freed = sheet->accepted_bytes;
     Py_SETREF(sheet->accepted_runs, PyBytes_FromString(""));
     sheet->accepted_bytes = 0, sheet->sealed = true;
-    Py_RETURN_NONE;
+    return PyLong_FromSsize_t(freed);
 }
 
 static void sheet_free(RoundResults *sheet) {
@@ -179,12 +182,20 @@ static int fill_cells(RoundResults *sheet, const Run *run) {
     return 0;
 }
 
+static int count_bytes(PyObject *by_job, const Run *run) {
+    OWNED job = PyLong_FromUnsignedLongLong(run->origin >> 32);
+    PyObject *old = job ? PyDict_GetItemWithError(by_job, job) : NULL;
+    OWNED new = PyErr_Occurred() ? NULL : PyLong_FromSsize_t((old ? PyLong_AsSsize_t(old) : 0) + run_bytes(run));
+    return new ? PyDict_SetItem(by_job, job, new) : -1;
+}
+
 static PyObject *record(PyObject *module, PyObject *args) {
     PyObject *sheets;
     BORROWED(runs);
     if (!PyArg_ParseTuple(args, "O!y*", &PyDict_Type, &sheets, &runs))
         return NULL;
-    for (const Run *run = NULL; (run = next_run(&runs, run));) {
+    OWNED added = PyDict_New();
+    for (const Run *run = NULL; added && (run = next_run(&runs, run));) {
         RoundResults *origin = find_sheet(sheets, run->origin);
         if (!origin || fill_cells(origin, run) < 0)
             return NULL;
@@ -192,10 +203,10 @@ static PyObject *record(PyObject *module, PyObject *args) {
             continue;
         uint64_t key = target_of(run->origin, run->outcome);
         RoundResults *target = key == run->origin ? origin : find_sheet(sheets, key);
-        if (!target || accept_run(target, run) < 0)
+        if (!target || accept_run(target, run) < 0 || count_bytes(added, run) < 0)
             return NULL;
     }
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    return PyErr_Occurred() ? NULL : Py_NewRef(added);
 }
 
 typedef struct {

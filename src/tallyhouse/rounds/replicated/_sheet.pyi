@@ -27,13 +27,16 @@ class RoundResults:
     @property
     def blob_bytes(self) -> int:
         """Of the values in those runs."""
-    def seal(self) -> None:
-        """Let go of the accepted runs."""
+    def seal(self) -> int:
+        """Let go of the accepted runs. Returns their bytes."""
     def ledger(self, number: int, /) -> bytes:
         """Ledger rows for the cells whose outcome is not this receipt."""
 
-def record(sheets: dict[int, RoundResults], runs: bytes, /) -> None:
-    """Note each outcome with its origin, and add each run of receipts to the round that it names."""
+def record(sheets: dict[int, RoundResults], runs: bytes, /) -> dict[int, int]:
+    """Note each outcome with its origin, and add each run of receipts to the round that it names.
+
+    Returns the bytes that it added, by job.
+    """
 
 def gather(
     key: int, accepted_runs: bytes | memoryview, more_runs: bytes, skip: int, room_bytes: int, /

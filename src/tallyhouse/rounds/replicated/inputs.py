@@ -6,6 +6,7 @@ there is a bound for each job, which fits in one page of a backup, and one for t
 Jobs with backlogs share the first half of the shard's bound. Past that, a job may hold only a small part of
 what is still free. So backlogs go to disk (see spooling/) while there is still room for a job that holds
 little. Hundreds of backlogs can use that up too, so each team also has some room that others cannot take.
+Paused jobs hold theirs for ever, so past the bound there is a reserve for accepted inputs that can start.
 
 A job that is short of room **shelves** its open rounds' inputs: they move to history, and no longer count.
 A restore brings them back to the queue, so it **excuses** whatever it finds past the bounds.
@@ -82,10 +83,12 @@ class HeldInputs:
             "wait for some of its rounds to seal"
         )
 
-    def may_unspool(self, job: Job, cost: int, is_first: bool) -> bool:
-        """An idle job gets its next input even on a crowded shard, since that has been accepted."""
-        is_idle = is_first and not job.queue and not job.open_count
-        return not self.refusal(job, cost) or (is_idle and self.total + cost <= limits.SHARD_INPUT_BYTES)
+    def has_reserve_for(self, job: Job, cost: int) -> bool:
+        """Only an input that can start at once may take it, so it comes back however the rest is held."""
+        held = self._by_job.get(job.id, 0) + cost
+        return held <= limits.JOB_INPUT_BYTES and has_little(
+            held, self.total + cost, limits.SHARD_INPUT_BYTES
+        )
 
     def is_short(self, job_id: int) -> bool:
         return self._by_job.get(job_id, 0) > SHELVE_SHARE * self._limit(self.total)

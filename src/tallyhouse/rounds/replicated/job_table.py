@@ -8,8 +8,10 @@ from msgspec.msgpack import encode
 
 from tallyhouse.errors import NotFound
 from tallyhouse.model.audit import AuditLog
+from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.entry import FORMAT
+from tallyhouse.rounds.replicated.held_bytes import HeldBytes
 from tallyhouse.rounds.replicated.inputs import HeldInputs
 from tallyhouse.rounds.replicated.originals import Originals
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
@@ -37,6 +39,7 @@ class JobTable(dict[int, Job]):
         self.open: OrderedDict[int, Round] = OrderedDict()  # their rounds, in the order of opening
         self.originals = Originals()
         self.held = HeldInputs()
+        self.held_bytes = HeldBytes()
         self.unopened_bytes = 0  # of standing and queued inputs, which is all that format 1 limits
         self.team_seats: Counter[str] = Counter()  # of the rounds in memory
         self.seats: Counter[int] = Counter()  # the same, by job
@@ -47,6 +50,14 @@ class JobTable(dict[int, Job]):
         self.followers: set[int] = set()  # the jobs that have a source, and are not deleted
         self.audit = AuditLog([])
         self.storing: set[int] = set()  # those that have stored objects in memory
+
+    def enter(self, job: Job) -> None:
+        self[job.id] = job
+        self.held_bytes.redefine(None, job.spec)
+
+    def redefine(self, job: Job, spec: JobSpec) -> None:
+        self.held_bytes.redefine(job.spec, spec)
+        job.spec = spec
 
     def find(self, job_id: int) -> Job:
         job = self.get(job_id)

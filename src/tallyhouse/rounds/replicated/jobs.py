@@ -72,7 +72,7 @@ class Jobs(JobTable):
         job.has_old_default = self.format < 5
         if self.format > 9:
             job.graders = ()
-        self[job.id] = job
+        self.enter(job)
         if source:
             feeds.begin(self, job, source, clock)
         self.audit.record(call.author, "created", job.name, job.spec.team, job.id)
@@ -82,7 +82,7 @@ class Jobs(JobTable):
         """A stored day may have been chosen, but values that are kept too long can still be deleted."""
         for job in self.values():
             if job.has_old_default and job.spec.keep_contributors == DAY:
-                job.spec = replace(job.spec, keep_contributors=None)
+                self.redefine(job, replace(job.spec, keep_contributors=None))
             job.has_old_default = False
 
     def submit(self, command: CheckedSubmit, clock: float) -> int:
@@ -283,7 +283,7 @@ class Jobs(JobTable):
             pins.note_keep(job)
         if self.format > 9:
             binding.note_change(job, spec)
-        job.spec = spec
+        self.redefine(job, spec)
         if job.following:
             links.note_change(self, job, call)
         if call.cancel:

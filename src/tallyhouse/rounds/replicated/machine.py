@@ -117,7 +117,8 @@ class Machine(ShardState):
             self.jobs.originals.keep(
                 [*given, *entry.errors, *entry.seats, *entry.trails, *entry.widened, *sealing]
             )
-        _sheet.record(self.sheets, entry.runs)
+        for job_id, size in _sheet.record(self.sheets, entry.runs).items():
+            self.jobs.held_bytes.add(self.jobs[job_id], size)
         if self.jobs.storing:
             leases.pin_results(self, entry.runs)
         for key in _sheet.rounds_given_blobs(entry.runs) if entry.format > 1 else ():
@@ -286,6 +287,8 @@ class Machine(ShardState):
         self.openings += 1
         for round_ in self.just_opened[before:]:
             round_.opening = self.openings
+            if round_.asked.saved:  # by a restore
+                self.jobs.held_bytes.note_states(job, round_)
         self._count(job.id, spec, alike, are_sealed=False)
         if version in (5, 6):
             job.latest_due = max(job.latest_due, started + spec.deadline)
@@ -469,6 +472,7 @@ class Machine(ShardState):
             self._store(records.drop_key(job.id), b"", remembered)
             del self.jobs[job.id], self.jobs.seats[job.id], self.jobs.unretired[job.id]
             self.jobs.held.teams.pop(job.id, None)
+            self.jobs.held_bytes.redefine(job.spec, None)
 
 
 def _terms_of(spec: JobSpec, asked: Queued, opening: Open) -> tuple[str | None, bytes, JobSpec]:

@@ -40,10 +40,11 @@ def record(machine: ShardState, entry: Entry) -> None:
         states = dict(round_.asked.saved or {})  # a snapshot may be reading the last
         for each in some:
             if supersedes(each, old := states.get(each.seat)):
-                states[each.seat] = saved_by(each, old if entry.format > 8 else None)
+                states[each.seat] = saved_by(each, old, entry.format)
                 replaced = old.state if old else b""
                 pins.note_save(job, round_.number, states[each.seat].state, replaced, machine.clock)
         round_.asked = replace(round_.asked, saved=states)
+        machine.jobs.held_bytes.note_states(job, round_)
 
 
 def sweep(job: Job, entry: Entry) -> None:
@@ -67,10 +68,12 @@ def states_of(round_: Round) -> dict[int, Saved]:
     return {seat: each for seat, each in states.items() if each.made_by in own}
 
 
-def saved_by(new: SeatNote, old: Saved | None) -> Saved:
+def saved_by(new: SeatNote, old: Saved | None, version: int) -> Saved:
     at = -math.inf if new.at is None else new.at
-    replaced = tuple(each for each in _savers(old) if each[0] != new.worker) if old else ()
-    return Saved(new.note.save or b"", new.attempt, new.worker, new.note.serial, at, replaced=replaced)
+    replaced = tuple(each for each in _savers(old) if each[0] != new.worker) if old and version > 8 else ()
+    saved = Saved(new.note.save or b"", new.attempt, new.worker, new.note.serial, at, replaced=replaced)
+    saved.is_ended = version > 9 and not new.is_held
+    return saved
 
 
 def is_outdated(new: SeatNote, old: Saved) -> bool:
@@ -85,7 +88,8 @@ def _savers(saved: Saved) -> tuple[tuple[int, int], ...]:
 def supersedes(new: SeatNote, old: Saved | None) -> bool:
     """The last save stands, but a worker that has lost the seat cannot undo a later attempt's.
 
-    One that was only paused has not lost it, and may outlast its stand-in.
+    One that was only paused has not lost it, and may outlast its stand-in. A live attempt beats an
+    ended one, whichever saved last.
     """
     if old is None:
         return True
@@ -93,6 +97,8 @@ def supersedes(new: SeatNote, old: Saved | None) -> bool:
     if new.at is None:
         return is_later if new.attempt == old.attempt else new.attempt > old.attempt
     if new.worker == old.worker:
+        return is_later
+    if new.is_held and old.is_ended and new.attempt > old.attempt:
         return is_later
     return is_later and new.at >= old.at and (new.is_held or new.attempt >= old.attempt)
 

@@ -75,8 +75,10 @@ class RoundResults:
     late: Load = field(default_factory=Load)
     sealed: bool = False
 
-    def seal(self) -> None:
+    def seal(self) -> int:
+        freed = sum(len(pack_run(run)) for run in self.accepted_runs)
         self.sealed, self.accepted_runs = True, []
+        return freed
 
     def ledger(self, number: int) -> bytes:
         """A row for each seat whose outcome is not this receipt, which the contributor list shows."""
@@ -118,12 +120,15 @@ def unpack_runs(data: bytes) -> Iterator[Run]:
         yield Run(origin, outcome, arrival_bin, rows)
 
 
-def record(rounds: dict[int, RoundResults], runs: bytes) -> None:
+def record(rounds: dict[int, RoundResults], runs: bytes) -> dict[int, int]:
+    added: dict[int, int] = {}
     for run in unpack_runs(runs):
         for row in run.rows:
             _note_outcome(rounds[run.origin], row.seat, SeatOutcome(row.worker, run.outcome))
         if run.target is not None:
             _accept(rounds[run.target], run)
+            added[run.origin >> 32] = added.get(run.origin >> 32, 0) + len(pack_run(run))
+    return added
 
 
 def _note_outcome(origin: RoundResults, seat: int, new: SeatOutcome) -> None:

@@ -72,6 +72,7 @@ class Settling:
                 self._keep_names([round_ for round_, _, _ in run])
             if min([round_.started + round_.spec.deadline for round_ in rounds]) + RETELL_S < entry.clock:
                 self._store_names(machine.names.retell(entry.clock))
+        machine.jobs.held_bytes.drop_states(machine.jobs, rounds)
         for long_run, alike in zip(long_runs, entry.alike.values(), strict=True):
             job, like = machine.jobs[long_run.like.job_id], long_run.like
             if entry.format < 10:
@@ -117,6 +118,7 @@ class Settling:
         spec, unretired = run[0][0].spec, machine.jobs.unretired[job.id]
         keep_s, contributors_s = spec.keep or math.inf, spec.contributors_kept_s
         latest_due, held, freed = stretches.guess(job, clock, version), machine.jobs.held, 0
+        value_bytes = 0
         for round_, seal, contributors in run:
             sheet, asked, number, late_until = (
                 machine.sheets[round_.key],
@@ -159,7 +161,7 @@ class Settling:
                 store(records.label_key(job.id, asked.label), self._label(job, round_, seal, expires), until)
                 job.note_stored(asked.label)
             freed += held.cost_of_asked(asked)
-            sheet.seal()
+            value_bytes += sheet.seal()
             round_.sealed, round_.errors, round_.seats = True, (), b""
             round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
             if version > 6 and number == job.sealed + 1:
@@ -169,6 +171,7 @@ class Settling:
                 self._follow(job, seal)
             round_.place = job.settled if version > 4 else 0
         held.add(job.id, -freed)
+        machine.jobs.held_bytes.add(job, -value_bytes)
         machine.jobs.unretired[job.id] = unretired
 
     def _seal_alike(self, job: Job, run: bulk.Run, entry: Entry) -> None:
@@ -201,8 +204,7 @@ class Settling:
         for place, round_, asked in zip(count(job.settled + 1), rounds, inputs):
             round_.sealed, round_.is_whole, round_.errors, round_.seats = True, True, (), b""
             round_.asked, round_.place = Queued(b"", asked.key, asked.label, b"", asked.input_hash), place
-        for sheet in list(map(machine.sheets.__getitem__, keys)):
-            sheet.seal()
+        machine.jobs.held_bytes.add(job, -sum([machine.sheets[key].seal() for key in keys]))
         heapq.heappush(machine.retiring, (retire_at, keys[0]))
         machine.retiring_runs[keys[0]] = keys
         machine.jobs.unretired[job.id] += len(rounds)

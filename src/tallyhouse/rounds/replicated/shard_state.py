@@ -82,7 +82,12 @@ class ShardState:
         """A round from a snapshot."""
         round_.version = round_.spec.version or round_.version  # which a round of format 1 lacks
         self._add(round_, new_sheet(round_, image, cells))
-        self._count(job_of(round_.key), round_.spec, 1, round_.sealed)
+        job = self.jobs[job_of(round_.key)]
+        self._count(job.id, round_.spec, 1, round_.sealed)
+        if image.accepted_runs:
+            self.jobs.held_bytes.add(job, len(image.accepted_runs))
+        if round_.asked.saved:
+            self.jobs.held_bytes.note_states(job, round_)
 
     def _add(self, round_: Round, sheet: _sheet.RoundResults) -> None:
         key = round_.key

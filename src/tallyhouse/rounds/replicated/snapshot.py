@@ -223,7 +223,8 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.trace, machine.migrated_to = live.trace, live.migrated_to
     machine.sweeps = live.sweeps
     machine.jobs.format = live.migrated_to or version
-    machine.jobs.update((job.id, job) for job in jobs)
+    for job in jobs:
+        machine.jobs.enter(job)
     legacy.admit(machine, rounds, body.images, body.cells)
     _admit_parts(machine, body.rounds, specs)
     machine.jobs.stops, machine.openings = live.stops, live.openings or 0

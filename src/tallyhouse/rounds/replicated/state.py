@@ -49,6 +49,7 @@ class Saved(Struct, array_like=True, gc=False):
     at: float = -math.inf
     made_by: bytes = b""  # if it was restored: the `workers_of` its round then
     replaced: tuple[tuple[int, int], ...] = ()  # the seat's other savers, each with its last serial
+    is_ended: Annotated[bool, Since(10)] = False  # its worker no longer had the seat
 
 
 class Account(Struct, array_like=True, gc=False):

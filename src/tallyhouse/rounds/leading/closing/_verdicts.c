@@ -7,6 +7,7 @@
 
 #define ERRORS_LOOKED_AT 8 /* for samples, of one round in one entry */
 #define GOOD_BLOBS 8
+#define GOOD_BLOB_BYTES 1024 /* a larger one goes to the judge each time, who finds room for it */
 #define FILTER_BITS 13
 #define FILTERED_SEATS 128 /* a narrower round's seats are soon searched */
 
@@ -61,7 +62,7 @@ static uint32_t judge(const Batch *batch, const RoundResults *sheet, const Item 
     bool passed = PySet_GET_SIZE(sheet->passed) && PySet_Contains(sheet->passed, value);
     unsigned long long origin = item->result->origin;
     uint32_t fault = passed ? 0 : as_outcome(PyObject_CallFunction(batch->judge, "KO", origin, value));
-    if (!fault && good->count < GOOD_BLOBS)
+    if (!fault && good->count < GOOD_BLOBS && blob.size <= GOOD_BLOB_BYTES)
         good->blobs[good->count++] = blob;
     return fault;
 }

@@ -4,6 +4,7 @@ verdict_rules.py defines the rules for single results, and _verdicts.c runs them
 Here are those that hold for a whole round's.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from tallyhouse.aggregates import Aggregate
@@ -13,7 +14,7 @@ from tallyhouse.rounds.leading.closing import _verdicts
 from tallyhouse.rounds.leading.closing.allowance import Allowance, Stopwatch
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.objects import pins
-from tallyhouse.rounds.replicated.state import UNDECIDED, Round
+from tallyhouse.rounds.replicated.state import UNDECIDED, Job, Round
 from tallyhouse.wire.mesh import Report, job_of, round_key
 from tallyhouse.wire.objects import has_references
 
@@ -34,6 +35,7 @@ def decide(
     known: Routes,
     sealing: set[int],
     stopwatch: Stopwatch,
+    take_room: Callable[[Job, int], bool],
     clock: float,
 ) -> Verdicts:
     """`sealing` has the rounds whose seals were begun in earlier entries."""
@@ -60,6 +62,8 @@ def decide(
         fault = fault_in(machine.rounds[key].spec.aggregate, blob)
         if not fault and has_references(blob) and pins.unusable(machine.jobs[job_of(key)], blob):
             fault = Code.WRONG_TYPE
+        if not fault and not take_room(machine.jobs[job_of(key)], len(blob)):
+            fault = Code.ROUND_FULL
         allowance.charge(job_of(key), began)
         return fault
 

@@ -45,6 +45,7 @@ from tallyhouse.rounds.leading.starting.arrears import Arrears
 from tallyhouse.rounds.leading.starting.budgets import Budgets
 from tallyhouse.rounds.leading.starting.capacity import cost_of, memory_refusal, parts_of
 from tallyhouse.rounds.leading.starting.line import SAVE_S, Line
+from tallyhouse.rounds.leading.starting.memory import Memory
 from tallyhouse.rounds.leading.starting.overload import Overload
 from tallyhouse.rounds.leading.starting.rivals import ALONE, UNSEEN, Announcer, Crowd, Rival
 from tallyhouse.rounds.leading.starting.schedule import may_start
@@ -83,10 +84,12 @@ class Admission:
         fleet: Fleet,
         overload: Overload,
         arrears: Arrears,
+        memory: Memory,
         budgets: Budgets,
         surroundings: Surroundings,
         must_wait: Callable[[JobSpec, float], bool],
     ) -> None:
+        self._memory = memory
         self._arrears, self._budgets, self._surroundings = arrears, budgets, surroundings
         self._jobs, self._fleet, self._overload, self._must_wait = machine.jobs, fleet, overload, must_wait
         self._lines: dict[Need, Line] = {}
@@ -182,7 +185,9 @@ class Admission:
             return True
         if memory_refusal(self._jobs, job, self._opened_by_job[job.id]) or self._arrears.holds(job):
             return True
-        if self._surroundings.disk_refusal(job):
+        if not self._memory.rounds_left(job, self._opened_by_job[job.id]) or self._surroundings.disk_refusal(
+            job
+        ):
             return True
         return self._fleet.versions.holds(job) or self._fleet.throttles.holds(job, clock)
 
@@ -400,7 +405,9 @@ class Admission:
                     demand.rounds, demand.untried = demand.rounds + 1, demand.untried + seats
                 self._opened += parts_of(job.spec)
                 self._overload.started(job.spec)
-                self._arrears.values.started(job, sum(seats for _, seats in wants))
+                seats = sum(seats for _, seats in wants)
+                self._arrears.values.started(job, seats)
+                self._memory.started(job, seats, number - job.opened)
                 self._fleet.throttles.started(job, number, clock)
                 return Open(job.id, clock, self._fleet.total(need).live, need.version)
         return None
@@ -420,6 +427,7 @@ class Admission:
             return 0
         seats, room = min(spec.fanout, supply.seats), (ENTRY_OPENS - self._opened) * SMALL_OPENS
         left = min(len(job.queue), job.may_open, self._budgets.rounds_left(job)) - opened
+        room = min(room, self._memory.rounds_left(job, opened))
         most = int(min(left, room, self._overload.bulk_openings(spec), self._arrears.values.rounds_left(job)))
 
         def is_too_many(count: int) -> bool:
@@ -445,6 +453,7 @@ class Admission:
         if count:
             self._overload.started(spec, count)
             self._arrears.values.started(job, seats, count)
+            self._memory.started(job, seats, opened + count)
         return count
 
     def _supply(self, job: Job, spec: JobSpec, need: Need) -> Supply:

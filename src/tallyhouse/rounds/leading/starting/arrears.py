@@ -57,6 +57,11 @@ class ValuesDue:
             account.values = kept + len(new)
             account.value_bytes = (kept * account.value_bytes + sum(new)) / account.values
 
+    def value_bytes(self, job: Job) -> float:
+        """The size that is expected of its next."""
+        account = self._accounts.get(job.id)
+        return account.value_bytes if account and account.values else job.spec.aggregate.likely_value_bytes
+
     def rounds_left(self, job: Job) -> float:
         """How many more like its last may start now."""
         if job.id not in self._accounts or not (account := self._account(job)).round_bytes:
@@ -66,8 +71,7 @@ class ValuesDue:
     def started(self, job: Job, seats: int, rounds: int = 1) -> None:
         """Each has workers for so many seats."""
         account = self._account(job)
-        value_bytes = account.value_bytes if account.values else job.spec.aggregate.likely_value_bytes
-        account.round_bytes = min(seats * value_bytes, limits.ROUND_BYTES)
+        account.round_bytes = min(seats * self.value_bytes(job), limits.ROUND_BYTES)
         account.due_bytes += rounds * account.round_bytes
 
     def _account(self, job: Job) -> _Account:
