@@ -12,7 +12,6 @@ from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Overloaded, TooLarge
 from tallyhouse.model.job import JobSpec
 from tallyhouse.replica.history.exports import PAGE_BYTES
-from tallyhouse.replica.history.unspooling import count_fitting
 from tallyhouse.rounds.replicated import snapshot
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
 from tallyhouse.rounds.replicated.machine import Machine
@@ -104,30 +103,3 @@ def test_a_large_standing_input_skips_starts_at_the_bound_and_goes_on_as_rounds_
         assert bench.follower.machine.jobs.held.total <= limits.JOB_INPUT_BYTES
     job = bench.follower.machine.jobs[1]
     assert job.skipped > 20 and job.opened > 100
-
-
-def test_paused_jobs_leave_room_for_an_accepted_input_that_can_start(monkeypatch):
-    monkeypatch.setattr(limits, "SHARD_INPUT_BYTES", 4 * limits.MIB)
-    bench, large = Bench(), bytes(100_000)
-    jobs, numbers = bench.shard.machine.jobs, itertools.count(2)
-
-    def spool_one(data, paused):
-        bench.command(CreateJob(job=(job := next(numbers)), name=f"j{job}", spec=bench.spec, paused=paused))
-        call = Submit(job=job, input=data, request=b"request")
-        assert bench.command(CheckedSubmit(call, 0, may_spool=True)) == 1
-        return jobs[job]
-
-    def gets_next(job):
-        return count_fitting(bench.shard, job, [job.spool.bytes_of(1)], limits.MIB)
-
-    while not (paused := spool_one(large, paused=True)).spool:
-        pass
-    assert not gets_next(paused)
-    for shard in bench.shard, bench.follower:  # as very many small ones would
-        shard.machine.jobs.held.add(paused.id, limits.SHARD_INPUT_BYTES - shard.machine.jobs.held.total)
-    running = spool_one(large, paused=False)
-    bench.run(4)
-    assert running.spool and gets_next(running)
-    bench.workers = 0
-    bench.run(4)
-    assert not gets_next(running) and "waits for workers" in bench.shard.leader.why_blocked(running)

@@ -1,5 +1,6 @@
 """One budget of bytes covers a shard's open rounds, their saved states and its definitions."""
 
+import itertools
 from random import Random
 
 import numpy as np
@@ -9,8 +10,10 @@ from tallyhouse import limits
 from tallyhouse.aggregates import Collect, Sum, VectorMean, Vote
 from tallyhouse.errors import Overloaded
 from tallyhouse.model.job import JobSpec
+from tallyhouse.replica.history.unspooling import count_fitting
 from tallyhouse.rounds.replicated import snapshot
-from tallyhouse.wire.calls import ChangeJob
+from tallyhouse.rounds.replicated.entry import CheckedSubmit
+from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tests.seats.bench import Bench
 from tests.seats.test_notes import save
 
@@ -185,3 +188,32 @@ def test_what_is_counted_is_what_a_snapshot_holds_and_it_all_comes_back(seed):
         assert (counted.by_job, counted.total) == (again.by_job, again.total)
     bench.run(15)
     assert not machine.open and not counted.by_job and not counted.of_rounds
+
+
+def test_paused_jobs_leave_room_for_an_accepted_input_that_can_start(monkeypatch):
+    monkeypatch.setattr(limits, "SHARD_INPUT_BYTES", 4 * limits.MIB)
+    bench = Bench()
+    shard, numbers = bench.shards[1], itertools.count(2)
+    jobs = shard.machine.jobs
+
+    def with_an_input(paused):
+        shard.leader.command(
+            CreateJob(job=(job := next(numbers)), name="j", spec=jobs[1].spec, paused=paused), id
+        )
+        call = Submit(job=job, input=VALUE, request=b"request", is_backlog=True)
+        shard.leader.command(CheckedSubmit(call, 0, may_spool=True), id)
+        bench.run(0.1)
+        return jobs[job]
+
+    def gets_it_back(job):
+        return count_fitting(shard, job, [job.spool.bytes_of(1)], limits.MIB)
+
+    while not (paused := with_an_input(paused=True)).spool:
+        pass
+    assert not gets_it_back(paused)
+    jobs.held.add(paused.id, limits.SHARD_INPUT_BYTES - jobs.held.total)  # as very many small ones would
+    running = with_an_input(paused=False)
+    assert not gets_it_back(running) and "waits for workers" in shard.leader.why_blocked(running)
+    bench.hire("abc")
+    bench.run(1)
+    assert gets_it_back(running) and not gets_it_back(paused)

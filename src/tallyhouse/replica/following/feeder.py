@@ -109,7 +109,7 @@ class Feeder:
             oldest = await self._sources.oldest_kept(source, unfed)
             return Feed(job.id, oldest, after, [])  # it begins with what its source still has
         del inputs[count_fitting(self._shard, job, map(jobs.held.cost_of_asked, inputs), size) :]
-        if not (inputs or job.queue) and job.runs:
+        if not (inputs or job.queue) and job.is_free_to_start:
             self._look_again_soon()
         return Feed(job.id, first, after, await self._with_earlier(job, inputs)) if inputs else None
 

@@ -157,7 +157,7 @@ def count_fitting(shard: Shard, job: Job, costs: Iterable[int], step_bytes: int)
 def _gets_next(shard: Shard, job: Job, cost: int) -> bool:
     """For a job with no room and none queued. The input has been accepted, so it must start some time."""
     held = shard.machine.jobs.held
-    is_idle = job.may_open and not job.open_count
+    is_idle = job.is_free_to_start and not job.open_count
     if cost <= TINY_BYTES or (is_idle and held.total + cost <= limits.SHARD_INPUT_BYTES):
         return True
     return held.has_reserve_for(job, cost) and shard.leader is not None and shard.leader.could_start(job)

@@ -322,6 +322,11 @@ class Job(Struct, array_like=True):
         return max(0, self.had_opened - self.opened)
 
     @property
+    def is_free_to_start(self) -> bool:
+        """As far as a pause, a hold or its budget goes."""
+        return not self.held and (not self.is_halted or self.to_reopen > 0)
+
+    @property
     def may_open(self) -> int:
         """How many more rounds its state and its room let it open."""
         if self.held:

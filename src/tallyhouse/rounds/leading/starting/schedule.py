@@ -53,7 +53,7 @@ class Schedule:
 
 
 def may_start(job: Job) -> bool:
-    return job.has_input and not job.held and (not job.is_halted or job.to_reopen > 0)
+    return job.has_input and job.is_free_to_start
 
 
 def starts(job: Job, clock: float, blocked: bool) -> tuple[Skip | None, list[float]]:
