@@ -31,8 +31,8 @@ def test_a_node_shares_its_memory_among_its_replicas_and_keeps_to_a_process_limi
     assert memory.shard_budget(1, 1) == 384 * MIB
 
 
-def test_the_smallest_member_sets_the_budget(container):
-    config, link = Mock(nodes_on_host=1), Mock(greeting=Mock(node="b"))
+def test_the_smallest_member_sets_the_budget():
+    config, link = Mock(shard_budget=lambda replicas: 1024 * MIB), Mock(greeting=Mock(node="b"))
     config.name = "a"
     budgets, view = MemoryBudgets(config), Mock(groups=[["a", "b"]] * 2)
     budgets.hear(link, MemoryRoom(300 * MIB))

@@ -6,13 +6,14 @@ import math
 import os
 import ssl
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
-from tallyhouse.config import tls, tokens
+from tallyhouse.config import memory, tls, tokens
 from tallyhouse.config.addresses import check_address, check_node, uses_tls
 from tallyhouse.config.cores import usable_cores
 from tallyhouse.config.files import read_text, read_toml, write_file
@@ -247,10 +248,14 @@ class NodeConfig:
         return (self._server.pem(), self._client.pem()) if self._server and self._client else None
 
     def _default_gateways(self) -> int:
-        return min(math.ceil(usable_cores() / self.nodes_on_host / CORES_PER_GATEWAY), GATEWAYS)
+        return min(math.ceil(usable_cores() / self._nodes_on_host / CORES_PER_GATEWAY), GATEWAYS)
 
-    @property
-    def nodes_on_host(self) -> int:
+    def shard_budget(self, replicas: int) -> int:
+        """Bytes of memory, for each of so many."""
+        return memory.shard_budget(self._nodes_on_host, replicas)
+
+    @cached_property
+    def _nodes_on_host(self) -> int:
         """They share its cores and its memory."""
         hosts = {name: endpoint(address, 0)[0] for name, address in self.settings.nodes.items()}
         return list(hosts.values()).count(hosts[self.name])

@@ -1,6 +1,5 @@
 """A shard's budget for memory is the least of its replicas', so each tells the others its own."""
 
-from tallyhouse.config.memory import shard_budget
 from tallyhouse.config.node import NodeConfig
 from tallyhouse.model.view import View
 from tallyhouse.wire.disks import MemoryRoom
@@ -9,7 +8,7 @@ from tallyhouse.wire.transport.link import Link
 
 class MemoryBudgets:
     def __init__(self, config: NodeConfig) -> None:
-        self._node, self._nodes_on_host = config.name, config.nodes_on_host
+        self._config = config
         self._heard: dict[str, int] = {}  # by node. One that is down must be able to come back.
         self._told: dict[Link, int] = {}
 
@@ -18,7 +17,7 @@ class MemoryBudgets:
 
     def exchange(self, peers: list[Link], view: View, members: list[str]) -> int:
         """Tells the peers of any change, and returns the shard's."""
-        own = shard_budget(self._nodes_on_host, sum(self._node in nodes for nodes in view.groups[1:]))
+        own = self._config.shard_budget(sum(self._config.name in nodes for nodes in view.groups[1:]))
         for link in peers:
             if self._told.get(link) != own:
                 link.send(MemoryRoom(own))

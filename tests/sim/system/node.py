@@ -66,6 +66,9 @@ class Config:
 
     def store(self, view): ...
 
+    def shard_budget(self, replicas):
+        return 512 << 20
+
     def client_tls(self): ...
 
     def server_tls(self): ...
