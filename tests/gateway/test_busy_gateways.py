@@ -6,7 +6,7 @@ import pytest
 from tallyhouse.gateway import _results, lanes, results
 from tallyhouse.gateway.crowding import BUSY_S, DIRECT_CONNECTIONS, WORKERS, Crowding
 from tallyhouse.gateway.presence import inventories
-from tallyhouse.gateway.seating import assignments, news, supply
+from tallyhouse.gateway.seating import assignments, news, recounts
 from tallyhouse.model.outcome import Code
 from tallyhouse.values import BLOB
 from tallyhouse.wire import bitmaps
@@ -261,8 +261,8 @@ def test_a_new_leader_does_not_wait_for_the_last_ones_tick(bench):
 
 
 def test_an_ample_supply_is_counted_seldom_but_at_once_for_a_worker_that_returns(monkeypatch):
-    monkeypatch.setattr(supply, "AMPLE_WORKERS", 2)
-    monkeypatch.setattr(supply, "AMPLE_REST_S", 5.0)
+    monkeypatch.setattr(recounts, "AMPLE_WORKERS", 2)
+    monkeypatch.setattr(recounts, "AMPLE_REST_S", 5.0)
     bench = Bench(workers=4, slots=100)
 
     def counted():

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tallyhouse.aggregates import Stats, coerce
-from tallyhouse.gateway.seating import supply
+from tallyhouse.gateway.seating import recounts, supply
 from tallyhouse.rounds.leading import relooks
 from tallyhouse.rounds.leading.closing.allowance import STEP_S
 from tests.seats.bench import TICK_S, Bench, counts
@@ -69,7 +69,7 @@ def test_a_gateway_counts_a_wide_panel_less_often_than_other_needs(monkeypatch):
 
 
 def test_no_grace_ends_while_a_wide_panels_count_lacks_a_worker_that_has_come(monkeypatch):
-    monkeypatch.setattr(supply, "RECOUNT_S", 0.01)
+    monkeypatch.setattr(recounts, "RECOUNT_S", 0.01)
     bench = Bench()
     bench.job(2, input=0, every=1, deadline=2, **PANEL)
     bench.run(0.05)
@@ -140,7 +140,7 @@ def test_an_old_count_of_a_wide_panel_takes_no_seat_out_of_the_base(monkeypatch,
         bench.hire("a" if tag == "s" else "b", work_s=0.1, tags=[tag])
     bench.submit(job=job)  # so that gateways name their workers from now on
     bench.run(1)
-    monkeypatch.setattr(supply, "_rest_s", lambda supplies: 2.0)
+    monkeypatch.setattr(recounts, "_rest_s", lambda supplies: 2.0)
     bench.run(0.5)
     bench.hire("bbbb", work_s=0.1, tags=["s"])
     bench.run(0.3)
@@ -164,7 +164,7 @@ def test_a_death_under_a_backlog_of_wide_panels_is_made_good_in_every_round(monk
 
 
 def test_a_new_worker_is_counted_at_once_beside_many_narrow_panels(monkeypatch):
-    monkeypatch.setattr(supply, "RECOUNT_S", 0.05)  # as if there were hundreds
+    monkeypatch.setattr(recounts, "RECOUNT_S", 0.05)  # as if there were hundreds
     bench = Bench()
     for job in range(2, 8):
         bench.job(job, fanout=0, panel=dict.fromkeys(TAGS[job : job + 7], 1))

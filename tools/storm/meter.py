@@ -52,7 +52,7 @@ WRAPPED = {
         "replica.host": "Host._step Host._finish Host.receive",
         "replica.shard": "ShardApp.flush",
     },
-    "scan": {"gateway.core": "Gateway._judge", "gateway.seating.supply": "SupplyCounter.count"},
+    "scan": {"gateway.core": "Gateway._judge", "gateway.seating.recounts": "SupplyCounter.count"},
     "worker": {
         "gateway.server": "Server._send_census",
         "gateway.core": "Gateway._greet",

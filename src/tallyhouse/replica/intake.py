@@ -59,6 +59,7 @@ from tallyhouse.wire.calls import (
 from tallyhouse.wire.mesh import round_key
 
 RECOUNT_S = 0.05
+COUNT_S = 0.002  # between looks at whether gateways have counted an idle job's workers
 DISK_WAIT_S = 5.0
 MANY_KEYS = 32  # new ones, which are logged in columns. Fewer may open in the entry that submits them.
 STEP_CALLS = 512  # of a batch, that are decided one by one in a turn of the loop
@@ -167,6 +168,7 @@ class Intake:
             if not any(map(questions.is_unbound, chain(*by_key))):  # or else it has yet to run its queue
                 present = self._leader().fleet.versions.present(job)
                 return Chosen(questions.stored_version(job, by_key, present) or None, tags, submitted)
+        await self._await_count(job)
         graders = await self._graders(job, call.keys)
         sample = await self._await_choice(job, graders, call.keys)
         versions = self._leader().fleet.versions
@@ -279,6 +281,7 @@ class Intake:
         A deposed leader might not know that the job's version has changed.
         """
         await self._await_disk(job_id)
+        await self._await_count(self._shard.machine.jobs.find(job_id))
         leader, machine = self._leader(), self._shard.machine
         job = machine.jobs.find(job_id)
         checked, searched = job.settled, job.submitted
@@ -516,8 +519,16 @@ class Intake:
                 return
             await asyncio.sleep(RECOUNT_S)
 
+    async def _await_count(self, job: Job) -> None:
+        """Gateways count no workers for an idle job, so a call that may start a round asks them first."""
+        if self._leader().awaits_count(job):
+            await self._commit([None])  # which also sends the request
+            while self._leader().awaits_count(job):
+                await asyncio.sleep(COUNT_S)
+
     async def _await_fleet(self, job: Job, call: Insisting) -> None:
         """A leader that has yet to hear of all workers does not claim that they are too few."""
+        await self._await_count(job)
         for _ in range(round(REGATHER_S / RECOUNT_S)):
             if self._leader().sessions.knows_fleet or not self._lack_of_workers(job, call):
                 return

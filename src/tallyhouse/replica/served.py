@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from time import thread_time
 
 from tallyhouse.errors import TallyhouseError
+from tallyhouse.rounds.leading.starting.watchlist import follows_versions
 from tallyhouse.rounds.replicated.entry import Command, Served
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.rounds.shard import Shard
@@ -46,7 +47,7 @@ class ServedLog:
         if leader is None or machine.format < 10:
             return {}, 0.0
         began = thread_time()
-        jobs = [job for job in machine.jobs.values() if (job.labels or job.last_labels) and _is_free(job)]
+        jobs = [job for job in machine.jobs.values() if follows_versions(job)]
         changes: dict[tuple[str | None, ...], list[int]] = {}
         for count, job in enumerate(jobs, 1):
             served = leader.fleet.versions.served(job)
@@ -57,10 +58,6 @@ class ServedLog:
                 if self._shard.leader is not leader:
                     return {}, 0.0
         return changes, thread_time() - began
-
-
-def _is_free(job: Job) -> bool:
-    return job.spec.version is None and job.takes_inputs
 
 
 def _assumed(job: Job) -> list[str | None]:

@@ -23,6 +23,7 @@ from tallyhouse.model.teams import sees_worker
 from tallyhouse.wire.census import BENCHED, LiveWorkers, TeamCensus
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.frames import SEATS_PROTOCOL, SOURCE_PROTOCOL
+from tallyhouse.wire.mesh import ANYONE
 from tallyhouse.wire.worker import Hello
 
 ZONES = 200
@@ -100,6 +101,7 @@ class Roster:
         self.pool = column("pool")  # workers of one kind share a number
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
+        self.joined: set[Kind] = set()  # since the supply's counter last took them
 
     def join(self, arrivals: dict[int, tuple[int, Hello]], now: float) -> None:
         """Each worker's id and hello, by connection. A relay that switches here brings hundreds at once."""
@@ -132,6 +134,7 @@ class Roster:
         self.heard_within[connections] = RELAY_LOOK_S  # until it is heard directly
         self.busy_until[connections] = now + CAP_S  # until it says which tasks it has brought
         self.straggling_until[connections] = self.held_for[connections] = 0
+        self.joined.update(by_kind)
         for kind, members in by_kind.items():
             self.kinds.update(dict.fromkeys(members, kind))
             self._last_pool, places = self._last_pool + 1, np.array(members)
@@ -277,6 +280,8 @@ class Roster:
 
 
 def meets(worker: Kind, need: Need) -> bool:
+    if need.handler == ANYONE.handler:
+        return True
     if need.follows and not worker.takes_sources:
         return False
     versions = [version for handler, version in worker.handlers if handler == need.handler]

@@ -1,7 +1,7 @@
 """Counts a gateway's workers and free slots for each need that shards have asked about."""
 
 import math
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Container, Iterable
 from itertools import chain
 
 import numpy as np
@@ -23,17 +23,8 @@ from tallyhouse.wire.mesh import (
     Claim,
     SeatSupply,
     Supply,
-    is_wide,
 )
 
-FEW_NEEDS = 8  # whose supply is counted for every report; each tag of a panel is one
-RECOUNT_S = 0.0004  # between counts, for each further need
-CLAIMS_PER_NEED = 8  # on a supply's workers, that cost a gateway and its leader as much as the supply does
-WIDE_BURST_S = 0.1  # of rest that may be saved up, since a quiet gateway counts only now and then
-URGENT_TIMES = 30  # as often, that a wide panel is counted for each reason
-AMPLE_WORKERS = 1000  # for every need, each with a free slot,
-AMPLE_SLOTS = 16  # and with this many on average. No round can lack one before the next count,
-AMPLE_REST_S = 0.1  # which then waits this long
 NAMED_WORKERS = 256  # of one need, at most, whose ids leaders are told without asking
 DEEPEST = ROOM_DEPTHS[-1]
 # A worker takes one seat a round, so one with `free` slots has min(free, depth) for `depth` rounds.
@@ -41,108 +32,6 @@ _SEATS_BY_FREE_SLOTS = np.minimum.outer(np.arange(DEEPEST + 1), ROOM_DEPTHS)
 
 # For each need: its own supply, and that of each version and each panel's tag that it allows.
 Supplies = dict[Need, dict[Need, Supply]]
-
-
-class SupplyCounter:
-    """A wide panel takes as long to count as hundreds of other needs, so it must not set their pace.
-
-    Wide panels take turns, and after each there is a rest in proportion to its cost. Those that have open
-    rounds, or have gained workers, come round sooner. Meanwhile a count that lacks a worker says so.
-    """
-
-    def __init__(self, roster: Roster, leases: Leases) -> None:
-        self.supplies: Supplies = {}  # the oldest first, since several may count the same workers
-        self._roster, self._leases = roster, leases
-        self._due = self._due_for_gains = self._wide_due = self._ample_until = -math.inf
-        self._wide: dict[Need, float] = {}  # when each was counted
-        self._outdated: dict[Need, float] = {}  # those that have gained workers, each with since when
-        self._bench_reviews = 0  # that `_able` takes account of
-        self._able = np.zeros(len(roster.worker), "u8")  # workers' ids, as of the last count,
-        self._counted_at = -math.inf  # which was then
-        self._spare_tasks = -1  # that would have left every need with ample slots
-
-    def uncounted_since(self, panels: Iterable[Need]) -> float:
-        """Workers that have come since then are missing from one of these counts, so no grace may end."""
-        return min((self._outdated.get(need, math.inf) for need in panels), default=math.inf)
-
-    def is_due(self, is_strained: bool, now: float) -> bool:
-        """A worker that has come does not wait for the rest that narrow panels' tags have earned.
-
-        `is_strained` if some round has lately had most of the workers that it could, or had to wait for any.
-        """
-        if now < self._ample_until and not is_strained and self._roster.last_return < self._counted_at:
-            return False
-        return now >= self._due or (now >= self._due_for_gains and bool(self._gained(is_count=False)))
-
-    def may_wait(self, new_tasks: int, now: float) -> bool:
-        """Whether results may go ahead of the next count, since the last still shows what rounds can have."""
-        is_recent = new_tasks <= self._spare_tasks and now < self._counted_at + AMPLE_REST_S
-        return is_recent and self._roster.last_return < self._counted_at and not self._gained(is_count=False)
-
-    def hurry(self) -> None:
-        """The needs have changed."""
-        self._due = self._ample_until = -math.inf
-        self._spare_tasks = -1
-
-    def count(
-        self, needs: Collection[Need], rolls: Container[Need], busy: Container[Need], now: float
-    ) -> None:
-        """`busy` are the panels that have open rounds."""
-        self._wide = {need: at for need, at in self._wide.items() if need in needs}
-        self._outdated = {need: at for need, at in self._outdated.items() if need in needs}
-        self._note_gains()
-        self._counted_at, self._wide_due = now, max(self._wide_due, now - WIDE_BURST_S)
-        for need in self._in_turn(busy, now) if now >= self._wide_due else ():
-            del self._wide[need]
-            self._outdated.pop(need, None)
-            self._wide_due += _rest_s(self.supplies[need])
-            if self._wide_due > now:
-                break
-        due = [need for need in needs if need not in self._wide]
-        kept = {need: self.supplies[need] for need in self._wide}
-        self.supplies = kept | count_supply(self._roster, self._leases, due, now, rolls)
-        self._wide |= {need: now for need in due if is_wide(need)}
-        narrow = sum(1 + len(need.panel) for need in due if not is_wide(need))
-        self._due = now + RECOUNT_S * (narrow - FEW_NEEDS)
-        self._due_for_gains = now + RECOUNT_S * (len(needs) - len(self._wide) - FEW_NEEDS)
-        counts = [one for parts in self.supplies.values() for one in parts.values()]
-        has_room = not rolls and all(map(_has_room, counts))
-        is_ample = has_room and all(one.able >= AMPLE_WORKERS for one in counts)
-        self._ample_until = now + AMPLE_REST_S if is_ample else -math.inf
-        self._spare_tasks = min((one.able for one in counts if one.able), default=-1) if has_room else -1
-        self._roster.forget_needs_but({need for parts in self.supplies.values() for need in parts})
-
-    def _in_turn(self, busy: Container[Need], now: float) -> list[Need]:
-        def urgency(need: Need) -> float:
-            reasons = (need in busy) + (need in self._outdated)
-            return (now - self._wide[need]) * math.pow(URGENT_TIMES, reasons)
-
-        return sorted(self._wide, key=urgency, reverse=True)
-
-    def _gained(self, is_count: bool) -> list[int]:
-        """Able workers, by connection, that have come or may have left the bench since the last count."""
-        roster = self._roster
-        if self._bench_reviews != roster.benching.reviews:
-            self._able[roster.benching.changed_since(self._bench_reviews)] = 0
-            self._bench_reviews = roster.benching.reviews
-        return _scans.gained(roster.table, roster.top, self._able, is_count)
-
-    def _note_gains(self) -> None:
-        roster, gained = self._roster, self._gained(is_count=True)
-        kinds = {roster.kinds[connection] for connection in gained} if self._wide else set()
-        for need in self._wide.keys() - self._outdated.keys() if kinds else ():
-            if any(meets(kind, need) and not set(kind.tags).isdisjoint(need.panel) for kind in kinds):
-                self._outdated[need] = self._counted_at
-                parts = self.supplies[need].items()
-                self.supplies[need] = {part: replace(each, is_outdated=True) for part, each in parts}
-
-
-def _has_room(supply: Supply) -> bool:
-    return supply.able == supply.free and supply.room[-1] >= AMPLE_SLOTS * supply.able
-
-
-def _rest_s(supplies: dict[Need, Supply]) -> float:
-    return RECOUNT_S * sum(1 + len(each.claims) / CLAIMS_PER_NEED for each in supplies.values())
 
 
 def count_supply(
@@ -197,7 +86,7 @@ def count_supply(
         return replace(count_within(need), by_deadline=by_deadline, by_timeout=by_timeout)
 
     def count_within(need: Need) -> Supply:
-        matches = _matches(roster, need)
+        matches = matching(roster, need)
         unbenched = roster.unbenched(matches, need)
         tally = _scans.tally(roster.table, matches, unbenched, now, soonest, UNHEARD_SPANS_S[:-1])
         live, able, free, moving, unsure, stalled, overdue, given, seats, zones, silent, held, slots = tally
@@ -284,7 +173,8 @@ def _count_places(
     return tuple(_seats_by_depth(roster, need, free, able).sum(axis=0).tolist()), seating
 
 
-def _matches(roster: Roster, need: Need) -> Column:
+def matching(roster: Roster, need: Need) -> Column:
+    """As `Roster.matches`, and with any of a panel's tags."""
     if not need.panel:
         return roster.matches(need)
     with_any_tag: Column = np.logical_or.reduce([roster.matches(need.of(tag)) for tag in need.panel])

@@ -85,9 +85,9 @@ class FleetCounts:
         return lacking > 0 and spec.workers_for(lacking) <= self._sessions.awaited(need, spec.patience_s)
 
     def is_uncounted(self, spec: JobSpec) -> bool:
-        """Whether some gateway has yet to say how many workers it has for a new job."""
+        """Whether some gateway has yet to say how many workers it has for a job that is new or was idle."""
         need = spec.need.untimed
-        return any(need not in session.supply for session in self._sessions)
+        return any(need not in each.supply or each.supply[need].is_outdated for each in self._sessions)
 
     def _usable(self, spec: JobSpec, need: Need, count: Callable[[Supply], int]) -> int:
         return _usable_by(spec, need, lambda part: count(self.total(part)))
@@ -107,14 +107,15 @@ def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> S
     """Only gateways that are prompt count toward its free slots."""
     every = [session.offers(need) for session in sessions]
     prompt = [supply for session, supply in zip(sessions, every, strict=True) if session.is_prompt]
+    rooms = [supply.room for supply in prompt if not supply.is_spent]
     if more is not None:
-        every, prompt = [*every, more], [*prompt, more]
+        every, prompt, rooms = [*every, more], [*prompt, more], [*rooms, more.room]
     return Supply(
         live=sum(supply.live for supply in every),
         able=sum(supply.able for supply in every),
         free=sum(supply.free for supply in prompt),
         unsure=sum(supply.unsure for supply in every),
-        room=tuple(map(sum, zip(NO_SUPPLY.room, *(supply.room for supply in prompt), strict=True))),
+        room=tuple(map(sum, zip(NO_SUPPLY.room, *rooms, strict=True))),
         given=sum(supply.given for supply in every),
         excused=sum(supply.excused for supply in every),
         claims=tuple(claim for supply in prompt for claim in supply.claims),
@@ -124,6 +125,7 @@ def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> S
         slots=sum(supply.slots for supply in every),
         benched=sum(supply.benched for supply in every),
         seating=_total_seating(every) if need.seats_each > 1 else None,
+        is_spent=len(rooms) < len(prompt),
     )
 
 

@@ -12,9 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse import limits
-from tallyhouse.model.job import Need
+from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import LONGEST_GRACE_S
-from tallyhouse.wire.mesh import LEAD_BEAT_S, RESULT, Load, Report, Supply, Update, job_of
+from tallyhouse.wire.mesh import ANYONE, LEAD_BEAT_S, RESULT, Load, Report, Supply, Update, job_of
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
@@ -214,9 +214,16 @@ class Session:
             self.granted = 0
         self.zones = report.zones or self.zones
         for need, supply in report.supply:
-            self.promised.pop(need, None)
+            if not supply.is_spent:
+                self.promised.pop(need, None)
             if supply.has_same_workers:
                 supply = replace(supply, roll=self.supply[need].roll, zones=self.supply[need].zones)
+            if (
+                need not in self.supply
+                and ANYONE in self.supply
+                and (absent := supply.absent * need.seats_each)
+            ):
+                self.peaks[need] = supply.staying + absent, clock  # its jobs may have been idle
             self._note_peak(need, supply.staying, clock)
             self.supply[need] = supply
         for need in report.dropped:
@@ -258,6 +265,12 @@ class Session:
     def has_counted(self, *needs: Need) -> bool:
         """Any of these. Until it has, `offers` says that it has no such worker."""
         return any(need.untimed in self.supply for need in needs)
+
+    def at_most(self, need: Need) -> Supply:
+        """For an untimed need. If it has not counted that, any of its workers may meet it."""
+        if need in self.supply or need.at(ANY_VERSION) in self.supply:
+            return self.supply.get(need, NO_SUPPLY)
+        return self.supply.get(ANYONE, NO_SUPPLY)
 
     def offers(self, need: Need) -> Supply:
         """The workers of a gateway that is closing are on their way to others."""

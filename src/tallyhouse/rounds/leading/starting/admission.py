@@ -377,7 +377,7 @@ class Admission:
     def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
         specs, number = _specs(job.spec), job.opened + self._opened_by_job[job.id] + 1
-        if self._opened >= ENTRY_OPENS or any(self._must_wait(spec, clock) for spec in specs.values()):
+        if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
             return None
         if self._overload.holds_back(job.spec):
             return None

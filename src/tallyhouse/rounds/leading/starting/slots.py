@@ -133,6 +133,7 @@ def has_waited_enough(
     needed = needed_of(spec, supply)
     spare = _workers_to_spare(spec, supply)
     queued = demand.blocked + demand.untried + crowd.blocked + crowd.wanting
+    queued += supply.slots * supply.is_spent  # which `given` may have yet to show as taken
     flow.turn_at = min(flow.turn_at, flow.taken + queued + needed)
     flow.head_since = min(flow.head_since, clock)
     return flow.taken >= flow.turn_at and _held(supply, clock - flow.head_since - HELD_NEWS_S) <= spare
