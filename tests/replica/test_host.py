@@ -32,6 +32,12 @@ class Notes:
     def restore(self, data, now):
         self.applied = msgspec.msgpack.decode(data)
 
+    def terms_ahead(self, data):
+        return set()
+
+    def flush(self):
+        return lambda: None
+
     def disown(self, epoch, next_epoch):
         pass
 

@@ -47,6 +47,12 @@ class Chain:
         self.restores += 1
         self._check()
 
+    def terms_ahead(self, data):
+        return set()
+
+    def flush(self):
+        return lambda: None
+
     def disown(self, epoch, next_epoch):
         assert self._group.forced
 

@@ -84,8 +84,14 @@ class CatalogService:
     def disown(self, epoch: int, next_epoch: int) -> None:
         """The catalog stores nothing outside its state."""
 
+    def terms_ahead(self, data: bytes) -> set[int]:
+        return set()
+
+    def flush(self) -> Callable[[], None]:
+        return lambda: None
+
     def set_aside(self) -> None:
-        """Likewise."""
+        """So there is nothing to set aside."""
 
     def lead(self, term: int, now: float, fed_term: int = 0) -> None:
         self.term = term

@@ -94,13 +94,29 @@ class Machine:
         """Whether it is corrupt, and a snapshot at this index would end that."""
         return 0 < self.corrupt_at <= index
 
+    def use_up_log(self, incoming: Incoming, now: float) -> bool:
+        """Applies some of the committed entries that a snapshot will replace. Returns whether none is left.
+
+        A snapshot lacks what its entries stored outside the state, and this log may be one of a bare majority
+        that has it. Nobody may have said that the last entries committed. But a term has one run of entries,
+        so if the snapshot is further along that run than this state is, the next one here did commit.
+        """
+        log = self._log
+        if log.commit < log.last and not (self.backlog or self.corrupt_at):
+            ahead = self.service.terms_ahead(incoming.assemble())
+            unsure = range(log.commit + 1, min(log.last, incoming.position.index) + 1)
+            log.commit = next((index for index in unsure if log.term(index) in ahead), log.commit)
+        is_used_up = not self.backlog
+        self.apply(now)
+        return is_used_up
+
     def installing(self, incoming: Incoming) -> Save:
         """What a state that is corrupt has stored is set aside first, or a restart would trust it."""
         mends = self.is_mended_by(incoming.position.index)
+        prepare = self.service.set_aside if mends else self.service.flush()
 
         def produce() -> bytes:
-            if mends:
-                self.service.set_aside()
+            prepare()
             return incoming.assemble()
 
         return Save(incoming.position, produce, gives_back=True)

@@ -223,7 +223,7 @@ class Member:
         if self._leader:
             behind = self._machine.backlog > 0 and not self._leader.witnesses.is_awaited
         else:
-            behind = self._apply_due(now, sent=True)
+            behind = self._is_stirred or self._apply_due(now, sent=True)
         self.wake_at = now if behind else min(due_at, now + STALL_S * 0.6 + slack_s)
         return self._take_output(is_routine)
 
@@ -468,6 +468,9 @@ class Member:
         incoming = self._follower.incoming if self._follower else None
         save: Save | None
         if incoming and incoming.complete and machine.may_save(now):
+            if not machine.use_up_log(incoming, now):
+                self._is_stirred = True
+                return
             save = self._installing = machine.installing(incoming)
         elif not (save := machine.next_save(self._purge.is_ready(machine.applied), now)):
             return

@@ -1,6 +1,6 @@
 """What a replicated application gives to a member, and what it is told in return."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Literal, Protocol
 
 import msgspec
@@ -46,6 +46,15 @@ class Service(Protocol):
 
         The result is called on a background thread, where it may block or raise OSError.
         The log is cut only after it has returned and its bytes are stored.
+        """
+
+    def terms_ahead(self, data: bytes) -> Set[int]:
+        """The terms in which that snapshot's entries stored more outside the state than its own have."""
+
+    def flush(self) -> Callable[[], None]:
+        """The result syncs what the entries so far have stored outside the state, so that they can go.
+
+        It is called on a background thread, where it may block or raise OSError.
         """
 
     def restore(self, data: bytes, now: float) -> None:

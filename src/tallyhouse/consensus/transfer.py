@@ -71,5 +71,6 @@ class Incoming:
         return ChunkReceived(chunk.term, chunk.transfer, chunk.attempt, self.received, missed)
 
     def assemble(self) -> bytes:
-        """Runs on the snapshot's thread."""
-        return b"".join(self._pieces)
+        """Any thread may call it, once it is complete."""
+        self._pieces = [data := b"".join(self._pieces)]
+        return data

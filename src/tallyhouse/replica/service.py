@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 
 
 class StoredShard(Shard):
-    """The log may be cut only once the history that it led to is on disk.
+    """The log may be cut, or replaced by a peer's snapshot, only once the history that it led to is on disk.
 
     The first leader after every machine was down logs that outage, and only then starts its term. So does the
     first of an epoch with its cut, which rids the history of what a forced recovery gave up.
@@ -91,14 +91,17 @@ class StoredShard(Shard):
         return Retention(Machine() if self.is_corrupt else self.machine)
 
     def snapshot(self) -> Callable[[], memoryview]:
-        self.store()
-        finish = super().snapshot()
+        flush, finish = self.flush(), super().snapshot()
 
         def flushed() -> memoryview:
-            self.archive.flush()
+            flush()
             return finish()
 
         return flushed
+
+    def flush(self) -> Callable[[], None]:
+        self.store()
+        return self.archive.flush
 
     def rest(self) -> None:
         worked_s, self._rested_at = time.thread_time() - self._rested_at, time.thread_time()

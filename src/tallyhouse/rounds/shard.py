@@ -157,6 +157,12 @@ class Shard:
     def rest(self) -> None:
         """A snapshot's thread calls it between pieces."""
 
+    def terms_ahead(self, data: bytes) -> set[int]:
+        return snapshot.terms_ahead(data, self.machine.seq)
+
+    def flush(self) -> Callable[[], None]:
+        return lambda: None
+
     def restore(self, data: bytes, now: float) -> None:
         old, self.machine = self.machine, snapshot.restore(data)
         old.close()

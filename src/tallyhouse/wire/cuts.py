@@ -54,6 +54,12 @@ def is_behind(cuts: Cuts, others: Cuts) -> bool:
     return cuts[-1].term < others[-1].term
 
 
+def terms_above(cuts: Cuts, head: int, seq: int) -> set[int]:
+    """Those known to have made a record above `seq`, in a history that ends at `head`."""
+    ends = {cut.before: cut.seq for cut in cuts[1:]} | {cuts[-1].term: head}
+    return {cut.term for cut in cuts[1:] if ends.get(cut.term, 0) > max(cut.seq, seq)}
+
+
 def disowned_above(cuts: Cuts, uncut: Origin, its_epoch: int) -> int | None:
     """Where a history of that epoch, with no cuts, may part from a snapshot. None if `agreed` can tell.
 

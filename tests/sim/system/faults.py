@@ -4,7 +4,8 @@ import math
 from functools import partial
 from random import Random
 
-from tests.sim.system import hearing_faults, relay_faults, worker_faults
+from tests.sim.system import copy_faults, hearing_faults, relay_faults, worker_faults
+from tests.sim.system.copy_faults import CopyFaults
 from tests.sim.system.hearing_faults import HearingFaults
 from tests.sim.system.relay_faults import RelayFaults
 from tests.sim.system.seen import Trouble
@@ -22,19 +23,20 @@ GENTLE = (
 AT_LEADERS = "fault_failover", "fault_two_failovers", "fault_mid_ask", "fault_mid_seal"
 OUTAGES = "no_majority", "half_thaw", "power_cut"
 LOSSES = "kill", "kill_gateway", "reboot", "pause", "freeze", "terminate", "isolate", "worker_deaths"
+DISK_LOSSES = "kill", "reboot", "failover", "old_disk", "wiped_disk", "last_copies"
 COORDINATORS = (
     "kill", "kill_gateway", "rolling_restart", "reboot", "pause", "freeze", "starve", "terminate",
     "sent_away", "failover", "isolate", "reset", "no_majority", "gateways_thaw", "two_losses",
 )  # fmt: skip
 MIXES = "any", "any", "any", "gentle", "gentle", "outages", "outages", "workers"  # a seed draws one,
-OTHER_MIXES = "hearing", "roll-outs"  # and these must be asked for
+OTHER_MIXES = "hearing", "roll-outs", "copies"  # and these must be asked for
 
 
 def _harm(parts):
     return "replica" if all(role == "replica" for role, _ in parts) else "loss"
 
 
-class Faults(WorkerFaults, RelayFaults, HearingFaults):
+class Faults(WorkerFaults, RelayFaults, HearingFaults, CopyFaults):
     """A seed uses only some kinds of fault, so that the rare ones get to meet."""
 
     def __init__(self, world, only, mix):
@@ -43,6 +45,7 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
         self.network, self.seen = world.network, world.seen
         self.active = 0  # faults that are not yet undone
         self._bad = {}  # nodes whose disks are yet to be repaired, and a count of the harm done to each
+        world.harmed = self._bad
         self._images = {node: [({}, {})] for node in world.nodes}
         self._kinds = [f"fault_{name}" for name in only or self._draw_kinds(mix or self.random.choice(MIXES))]
 
@@ -51,6 +54,8 @@ class Faults(WorkerFaults, RelayFaults, HearingFaults):
             return [*hearing_faults.SPLITS * 2, "worker_deaths"]
         if mix == "hearing":
             return [*self._some(hearing_faults.KINDS) * 3, self.random.choice(["failover", "worker_deaths"])]
+        if mix == "copies":
+            return [*copy_faults.KINDS, *self._some(DISK_LOSSES)]
         if self.world.workload.backlog:
             kinds = self.random.sample(COORDINATORS, self.random.randint(1, 5))
         elif mix == "gentle":

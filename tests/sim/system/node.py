@@ -95,6 +95,7 @@ class Node(Machine):
         self.parts = [("replica", group) for group in groups] + [("gateway", i) for i in range(gateways)]
         self.config.gateways = gateways
         self.running, self.apps = {}, {}
+        self.slow_copies = 0  # faults that keep its history from filling its gaps
         self._deaths = {}  # the Halt of each part that does not run
         self.front = self.new_process()
         self.router = Router(Mesh(self.config, "front"))
@@ -142,6 +143,8 @@ class Node(Machine):
         if group != CATALOG:
             service.propose = partial(self._propose, self.running["replica", group], service)
             service.lead = partial(self._lead, service.lead)
+            service.apply = partial(self._apply, group, service, service.apply)
+            self.hosts[group].on_step = partial(self._count_copies, group)
         return self.hosts[group].boot(service, send, after_step)
 
     def pause(self, parts, seconds):
@@ -218,6 +221,16 @@ class Node(Machine):
         self.world.note(f"    {self.name} leads in term {term}")
         self.world.seen.elections.append(self.world.clock.now)
         lead(term, now, fed_term)
+
+    def _apply(self, group, shard, apply, entry, now):
+        apply(entry, now)
+        member = self.hosts[group].member
+        index = member._machine.applied
+        self.world.copies[group].applied(index, member._log.term(index), shard.machine.seq)
+
+    def _count_copies(self, group):
+        if self.world.harmed is not None:
+            self.world.copies[group].check(self.world.harmed)
 
     def _propose(self, process, shard, now):
         """Note when rounds open and seal, which nothing outside a leader can see exactly."""

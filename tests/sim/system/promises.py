@@ -22,7 +22,7 @@ The rest of promise 7 is that the others hold under faults, and that all settles
 - 7. Faults cost only time: No seal expires, no deadline comes and no result is too old before its true time.
   Nothing raises. Once the faults are undone, each of these takes under 15 s and the deadlines of the queued
   inputs: every replica votes with whole history, every round seals, every result has an outcome, every
-  replica has applied every entry.
+  replica has applied every entry. `copies.py` also looks inside, for records that are on too few disks.
 
 Times are judged only where rates are out by at most 1%, and promises 3 and 6 only where one majority of nodes
 was well. The other nodes may be suffering any fault. A rebooted node is well once its peers have confirmed

@@ -69,6 +69,7 @@ class Host(SimReplica):
     def __init__(self, name, group, nodes, random, tuning):
         wiring = SimpleNamespace(endpoints={}, send=self._send_maybe_twice)
         super().__init__(name, group, nodes, None, None, wiring, random, tuning, nodes)
+        self.on_step = lambda: None
         self.duplicates = 0.0  # the share of messages that are sent again, up to a second later
 
     @property
@@ -114,6 +115,7 @@ class Host(SimReplica):
     def _step(self):
         self._poked = False
         super()._step()
+        self.on_step()
         if not self.member._machine.backlog:
             self.caught_up_at = self.now
 
@@ -138,6 +140,10 @@ class InlineArchive(Archive):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self._disk = SimpleNamespace(submit=here().run_at_once, shutdown=lambda: None)
+        self._heal, self.healer.step = self.healer.step, self._heal_unless_slow
+
+    async def _heal_unless_slow(self):
+        return not here().machine.slow_copies and await self._heal()
 
     async def _on_disk(self, work, *arguments):
         await asyncio.sleep(0.001)

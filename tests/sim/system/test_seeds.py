@@ -46,6 +46,11 @@ def test_no_promise_breaks_while_gateways_hear_badly(seed, workload):
     simulate(seed, mix="hearing", workload=workload)
 
 
+@pytest.mark.parametrize("seed", [0, *slow(*range(1, 30))])
+def test_no_promise_breaks_while_records_are_on_a_bare_majority(seed):
+    simulate(seed, mix="copies")
+
+
 MIXES_SEEDS = {
     None: [*range(400), *ONCE_FAILED],
     "outages": [*range(100), *ONCE_FAILED_IN_OUTAGES],

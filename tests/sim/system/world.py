@@ -12,6 +12,7 @@ from tests.sim.clock import Clock
 from tests.sim.hardware import draw_trips
 from tests.sim.system import promises
 from tests.sim.system.clients import Clients, watch_count
+from tests.sim.system.copies import Copies
 from tests.sim.system.faults import Faults
 from tests.sim.system.network import Network
 from tests.sim.system.node import Node
@@ -74,6 +75,8 @@ class World:
         if workload is None and has_several_seats(seed):
             self.workload = self.workload._replace(seats_each=SEATS_EACH)
         self.note(f"{name} work on {len(names)} nodes; delay {self.delay_s}, drift {self.drift}")
+        self.copies = {group: Copies(self, group) for group in range(1, len(groups))}
+        self.harmed = None  # the nodes whose disks are yet to be repaired, once `Faults` keeps count of them
         self.nodes = [Node(self, name, random.choice(self.workload.gateways)) for name in names]
         self.relays = [Relay(self, f"r{number}") for number in range(random.choice(self.workload.relays))]
         self.seen.tally["seeds_with_relays"] = int(bool(self.relays))

@@ -36,7 +36,7 @@ from tallyhouse.rounds.replicated.originals import Original
 from tallyhouse.rounds.replicated.parts.held import Sweeps
 from tallyhouse.rounds.replicated.sheets import Image
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
-from tallyhouse.wire.cuts import NO_CUTS, Cuts
+from tallyhouse.wire.cuts import NO_CUTS, Cuts, terms_above
 from tallyhouse.wire.mesh import job_of
 
 PIECE_BYTES = 2 * limits.MIB
@@ -204,11 +204,21 @@ def _append(out: mmap.mmap, data: bytes) -> None:
     out.write(data)
 
 
-def restore(data: bytes | memoryview) -> Machine:
+def _opened(data: bytes | memoryview) -> tuple[int, _Body, _Live]:
     version, raw = decode(data, type=tuple[int, Raw])
     check_shard_format(version)
     body: _Body = decode_stored(raw, _Body)
-    live: _Live = decode_stored(zstandard.decompress(body.live), _Live)
+    return version, body, decode_stored(zstandard.decompress(body.live), _Live)
+
+
+def terms_ahead(data: bytes, seq: int) -> set[int]:
+    """The terms in which its entries made records above that number."""
+    _, _, live = _opened(data)
+    return terms_above(live.cuts, live.seq, seq)
+
+
+def restore(data: bytes | memoryview) -> Machine:
+    version, body, live = _opened(data)
     jobs, rounds, specs = _defined(live, body.definitions)
     if version > 1:
         inputs = _items(body.inputs, Queued)

@@ -3,13 +3,16 @@
 import copy
 import math
 import struct
+from unittest.mock import patch
 
 import numpy as np
 
 from tallyhouse.consensus.leader import Leader as RaftLeader
+from tallyhouse.consensus.machine import Machine as RaftMachine
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.replica import anchor
+from tallyhouse.replica.service import StoredShard
 from tallyhouse.rounds import leading
 from tallyhouse.rounds.leading.closing import verdicts
 from tallyhouse.rounds.leading.leader import Leader
@@ -116,6 +119,20 @@ def late_work_joins_another_question(destination, state, origin):
 @bug(Store, "_judge", BRISK.but("last_copies"), "promise [12]|contradicts committed")
 def old_disk_is_trusted(judge, store, replay, stored):
     stored.proven = bool(replay.stamps)
+
+
+RETURNS = BRISK.but("staggered_returns", snapshot_entries=(15,), periods_s=(0.1,))
+
+
+@bug(RaftMachine, "use_up_log", RETURNS, "confirmed records")
+def a_snapshot_replaces_unapplied_entries(*_):
+    return True
+
+
+@bug(RaftMachine, "installing", RETURNS, "confirmed records")
+def a_snapshot_replaces_entries_whose_history_is_unsynced(installing, machine, incoming):
+    with patch.object(StoredShard, "flush", lambda shard: lambda: None):
+        return installing(machine, incoming)
 
 
 @bug(Shard, "lead", BRISK.but("kill"), "promise 3")

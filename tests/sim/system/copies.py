@@ -1,0 +1,55 @@
+"""Checks after every step of a replica that each confirmed record is on a majority of the disks.
+
+A disk has a record if its history has synced it, or if the entry that made it is in the log after the
+snapshot. One that a fault has harmed is excused until it is repaired.
+"""
+
+from bisect import bisect_right
+from itertools import combinations
+from operator import itemgetter
+
+from tallyhouse.storage import spans
+from tests.sim.system.promises import Broken
+
+_index = itemgetter(0)
+
+
+class Copies:
+    """Of one shard's records."""
+
+    def __init__(self, world, group):
+        self._world, self._group = world, group
+        self._made = [(0, 0, 0)]  # each applied entry's index and term, and the last record by then
+        self._held = dict.fromkeys(world.view.groups[group], ((), ()))  # as last seen, by node
+        self._checked = None
+
+    def applied(self, index, term, seq):
+        if index > self._made[-1][0]:
+            self._made.append((index, term, seq))
+
+    def check(self, harmed):
+        for node in self._world.nodes:
+            if self._group in node.apps and node.hosts[self._group].member:
+                self._held[node.name] = node.apps[self._group].archive._history._stored, self._logged(node)
+        names, last = {node.name for node in harmed}, self._made[-1][2]
+        if (state := (last, names, *self._held.values())) == self._checked:
+            return
+        self._checked = state
+        lacked = {name: spans.gaps(spans.union(*held), last) for name, held in self._held.items()}
+        for nodes in combinations(sorted(lacked.keys() - names), (len(lacked) + 1) // 2):
+            gaps = lacked[nodes[0]]
+            for name in nodes:
+                gaps = spans.common(gaps, lacked[name])
+            if gaps:
+                where = f"the sound disks of {' and '.join(nodes)}"
+                raise Broken((7, f"shard {self._group}'s confirmed records {gaps} are not on {where}"))
+
+    def _logged(self, node):
+        """The records that a replay of its log would make."""
+        member, made = node.hosts[self._group].member, self._made
+        log = member._log
+        first = bisect_right(made, member._machine.snapshot_index, key=_index) - 1
+        last = bisect_right(made, log.synced, key=_index) - 1
+        while last > first and made[last][0] >= log.base and not log.has(*made[last][:2]):
+            last -= 1
+        return ((made[first][2] + 1, made[last][2] + 1),) if made[last][2] > made[first][2] else ()
