@@ -243,3 +243,28 @@ async def test_a_replica_that_returns_after_a_recovery_fills_a_gap_that_only_it_
     await shard.run_until(lambda: a.whole and c.whole)
     shard.stop("c")
     assert await everything(a) == pairs(COMMON + new)
+
+
+@in_loop
+async def test_a_salvage_that_fails_stops_no_copying(shard, monkeypatch):
+    def salvage():
+        raise OSError("the files that were set aside cannot be opened")
+
+    shard.start("a", COMMON)
+    behind = shard.start("b")
+    behind.skip_to(len(COMMON))
+    monkeypatch.setattr(behind._history, "salvage", salvage)
+    await shard.run_until(lambda: behind.whole)
+    shard.stop("a")
+    assert await everything(behind) == pairs(COMMON)
+
+
+@in_loop
+async def test_a_history_whose_folders_are_deleted_while_it_runs_is_copied_again(shard, monkeypatch):
+    shard.start("a", COMMON)
+    (harmed := shard.start("b", COMMON)).flush()
+    shutil.rmtree(shard.folder / "b")
+    await shard.run_until(lambda: shard.file("b").exists() and harmed.whole and not harmed.alarm)
+    for name in "ab":
+        shard.stop(name)
+    assert await everything(shard.start("b")) == pairs(COMMON)

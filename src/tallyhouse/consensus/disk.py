@@ -68,10 +68,14 @@ class Rebuild:
 class Scrub:
     """Verify the next piece of what a restart would need: the snapshot, and the log that follows it.
 
-    Also remove some of the files that writes have cut.
+    Also remove some of the files that writes have cut, and look for the mark.
     """
 
     snapshot_index: int
+
+
+class MarkGoneError(OSError):
+    """A scrub's result. Only a write may set the mark again, or it could undo that of a later one."""
 
 
 @dataclass(frozen=True)

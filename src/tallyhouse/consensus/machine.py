@@ -3,7 +3,7 @@
 import math
 from random import Random
 
-from tallyhouse.consensus.disk import Save, Scrub, Snapshot
+from tallyhouse.consensus.disk import MarkGoneError, Save, Scrub, Snapshot
 from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.service import AstrayError, Service
 from tallyhouse.consensus.transfer import Incoming
@@ -148,7 +148,7 @@ class Machine:
     def scrubbed(self, damage: OSError | None, now: float) -> None:
         """The state in memory is sound, so a new snapshot makes any damaged file needless."""
         self._scrub_at = now + self._tuning.scrub_s
-        if damage:
+        if damage and not isinstance(damage, MarkGoneError):
             self.error = f"{damage}, and is being replaced"
             self.snapshot_wanted = True
 

@@ -160,7 +160,7 @@ class Member:
         elif isinstance(job, Scrub):
             self._machine.scrubbed(error, now)
             if error:
-                self._writer.change()  # the state may be in a damaged segment, and no snapshot holds it
+                self._writer.change()  # for the mark, or as the state may be in a damaged segment
         elif isinstance(job, Save):
             self._saved(job, result, now)
         elif job is self._audit.job:

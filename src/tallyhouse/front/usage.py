@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from tallyhouse.formats.file_names import HISTORY, paths_in
 from tallyhouse.wire.api import NodeUsage, ProcessUsage
 
 
@@ -21,8 +22,9 @@ def read_usage(supervisor_pid: int, data: Path | None) -> NodeUsage:
                 processes.append(
                     ProcessUsage(process.pid, process.name(), cpu_s, resident_bytes, descriptors)
                 )
-    history_bytes = sum(map(_database_bytes, (data / "history").rglob("*.sqlite"))) if data else None
-    return NodeUsage(processes, history_bytes)
+    folders = paths_in(data / "history", HISTORY) if data else []
+    history_bytes = sum(_database_bytes(folder / "history.sqlite") for folder in folders)
+    return NodeUsage(processes, history_bytes if data else None)
 
 
 def _database_bytes(path: Path) -> int:

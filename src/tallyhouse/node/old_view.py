@@ -15,6 +15,7 @@ import msgspec
 from tallyhouse.catalog.service import CatalogService
 from tallyhouse.config.files import write_file
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.formats.file_names import SEGMENT, paths_in
 from tallyhouse.model.view import CATALOG, View
 from tallyhouse.node.sweep import has_foreign_log
 from tallyhouse.storage.folder import DiskFolder
@@ -89,5 +90,5 @@ def _fits_folder(config: NodeConfig, view: View) -> bool:
     if not held:
         return shares_address
     can_do_without = set(view.holders(CATALOG)) == set(config.settings.groups[CATALOG])
-    has_log = any(any(config.log(group).glob("log-*")) for group in held)
+    has_log = any(paths_in(config.log(group), SEGMENT) for group in held)
     return has_log and (shares_address or not can_do_without)

@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tallyhouse.config.node import NodeConfig
+from tallyhouse.formats.file_names import GROUP, SEGMENT, paths_in
 from tallyhouse.storage.record import HEADER_BYTES, ForeignDataError, Format, claimed_size
 
 SWEEP_S = 2.0
@@ -43,9 +44,9 @@ def _departed(config: NodeConfig) -> list[int]:
 
 def has_foreign_log(config: NodeConfig) -> bool:
     """The folder may be another cluster's, with a view from before views named their cluster."""
-    for folder in config.data.glob("group-*[0-9]"):
+    for folder in paths_in(config.data, GROUP):
         form = Format(config.cluster, int(folder.name.rpartition("-")[2]))
-        for segment in sorted(folder.glob("log-*"))[:1]:
+        for segment in paths_in(folder, SEGMENT)[:1]:
             with segment.open("rb") as file:
                 data = file.read(HEADER_BYTES)
                 if len(data) == HEADER_BYTES:

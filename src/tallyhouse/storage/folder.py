@@ -117,6 +117,13 @@ class MemoryFolder(DiskFolder):
         return descriptor
 
 
+def inode_of(path: str | Path) -> int | None:
+    """None if there is no such file. No other can have the number of one that is open."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return os.stat(path).st_ino
+    return None
+
+
 def sync_path(path: str | Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -16,10 +16,11 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from tallyhouse.consensus.ballot import epoch
+from tallyhouse.formats.file_names import DAMAGED, HISTORY_FILE, beside, paths_in
 from tallyhouse.storage import history_work, spans
 from tallyhouse.storage.folder import sync_path
 from tallyhouse.storage.history_copies import Receiver, Sender
-from tallyhouse.storage.history_database import Damaged
+from tallyhouse.storage.history_database import Damaged, Gone
 from tallyhouse.storage.history_file import PAGE_ROWS, HistoryFile
 from tallyhouse.storage.history_strays import Strays
 from tallyhouse.storage.history_trims import Ranges, Trims
@@ -287,7 +288,16 @@ class History:
         self._use(lambda file: self._forget(file, seq))
 
     def scrub(self) -> list[Row]:
-        return self._use(history_work.scrub)
+        def step(file: HistoryFile) -> list[Row]:
+            file.check_in_place()
+            if len(lost := file.rows_without_bodies()) > MAX_MENDS:
+                raise Damaged("files of large bodies are missing")
+            if lost:
+                self._note_damage("a file of large bodies is missing")
+                self._forget(file, *lost)
+            return history_work.scrub(file)
+
+        return self._use(step)
 
     def sweep(self, prefix_bytes: int, is_orphan: Callable[[Row], bool]) -> bool:
         """Delete some rows whose drop order came and went while this replica was away.
@@ -469,15 +479,22 @@ class History:
                 return step(file)
             except Damaged as damage:
                 self.close()
-                log.error("history in %s is damaged: %s", self._folder, damage)
-                self.damage, bad_seq = str(damage), damage.seq
-                if bad_seq is None:
+                self._note_damage(str(damage))
+                bad_seq = damage.seq
+                if isinstance(damage, Gone):  # what is there now counts, as after a restart
+                    with self._lock:
+                        self._stored, self._salvage_from, self._salvaged = (), {}, set()
+                elif bad_seq is None:
                     self._set_aside()
             except OSError:
                 self.close()
                 raise
         self._set_aside()
         raise OSError(f"history is damaged in many places: {self.damage}")
+
+    def _note_damage(self, damage: str) -> None:
+        log.error("history in %s is damaged: %s", self._folder, damage)
+        self.damage = damage
 
     def _open(self) -> HistoryFile:
         if self._file is not None:
@@ -539,8 +556,8 @@ class History:
             self._stored, self.doubted, self._applied = state.held, state.doubted, 0
         self._is_empty = not (self._stored or self.doubted)
 
-    def _forget(self, file: HistoryFile, seq: int) -> None:
-        gone = (file.discard(seq),)
+    def _forget(self, file: HistoryFile, *seqs: int) -> None:
+        gone = spans.union(map(file.discard, seqs))
         file.state.held = spans.without(file.state.held, gone)
         file.state.doubted = spans.without(file.state.doubted, gone)
         self._commit(file)
@@ -549,8 +566,9 @@ class History:
         """Start a new file. The old one is kept for salvage, beside any earlier ones."""
         with self._lock:
             self._stored, self.doubted, self._salvage_from, self._salvaged = (), (), {}, set()
-        if self._is_empty:  # or a disk that goes on failing would fill with them
-            shutil.rmtree(self._folder)
+        if self._is_empty or not self._folder.exists():  # or a disk that goes on failing would fill with them
+            with suppress(FileNotFoundError):
+                shutil.rmtree(self._folder)
             return
         suffixes = (f".damaged-{number}" if number > 1 else ".damaged" for number in itertools.count(1))
         self._folder.rename(next(itertools.filterfalse(Path.exists, map(self._folder.with_suffix, suffixes))))
@@ -559,7 +577,7 @@ class History:
 
 def _asides_of(folder: Path) -> list[Path]:
     """The folders of this history's damaged files."""
-    return sorted(folder.parent.glob(f"{folder.name}.damaged*"))
+    return beside(folder, DAMAGED)
 
 
 def _free_bytes(folder: Path) -> int:
@@ -567,7 +585,7 @@ def _free_bytes(folder: Path) -> int:
 
 
 def _bytes_in(folder: Path) -> int:
-    return sum(path.stat().st_size for path in folder.glob("*"))
+    return sum(path.stat().st_size for path in paths_in(folder, HISTORY_FILE))
 
 
 def _is_name(each: Record | Records) -> bool:

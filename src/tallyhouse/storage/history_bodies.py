@@ -9,20 +9,25 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from tallyhouse.storage.folder import DiskFolder
-from tallyhouse.storage.history_database import Damaged, Database, batches
-from tallyhouse.storage.record import is_damage
+from tallyhouse.formats.file_names import BODIES, own
+from tallyhouse.storage.folder import DiskFolder, inode_of
+from tallyhouse.storage.history_database import Database, batches, reading
 from tallyhouse.wire.history import Row
 
 LARGE_BYTES = 32 << 10
 FILE_BYTES = 8 << 20  # passed by one body
 ALIKE_S = 10.0  # of expiries
+SOUGHT_FILES = 256  # in one step of the scrub
 PREFIX = "bodies-"
 
 _NOTE = "INSERT INTO apart SELECT * FROM (VALUES {}) WHERE column1"
 _FILES = "SELECT DISTINCT CAST(ifnull(file, 0) AS INTEGER) FROM apart NOT INDEXED WHERE seq IN (VALUES {})"
 _RELEASE = "DELETE FROM apart WHERE seq IN (VALUES {})"
 _IN_FILE = "SELECT seq FROM apart WHERE file = ? LIMIT 1"
+_NEXT_FILES = """WITH RECURSIVE next (n) AS (VALUES (?) UNION ALL
+    SELECT (SELECT CAST(min(file) AS INTEGER) FROM apart WHERE file > n) FROM next WHERE n IS NOT NULL
+    LIMIT ?) SELECT group_concat(n) FROM next"""
+_ROWS_IN = "SELECT seq FROM apart WHERE file IN (VALUES {})"
 
 
 class Place(NamedTuple):
@@ -37,15 +42,28 @@ class Bodies:
         """`count` files have been committed so far."""
         self.count, self._db = count, database
         self._thinned: set[int] = set()  # files that have lost rows since the last commit
+        self._sought = 0  # the last file that was looked for
         self._folder = DiskFolder(folder)
         self._unwritten: dict[int, dict[int, bytes]] = {}  # by file and offset
         self._ends: dict[tuple[bytes, float], tuple[int, int]] = {}  # a file and offset, by kind of body
 
     def remove_uncommitted(self) -> None:
-        first = name_of(self.count + 1)
-        for name in self._folder.names():
-            if name.startswith(PREFIX) and name >= first:
-                self._folder.remove(name)
+        for file in numbers_in(self._folder):
+            if file > self.count:
+                self._folder.remove(name_of(file))
+
+    def seek_some(self) -> list[int]:
+        """Looks for the next few files that are in use. Returns the rows of those that are gone."""
+        if not self.count:
+            return []
+        ((listed,),) = self._db.run(_NEXT_FILES, self._sought, 1 + SOUGHT_FILES)
+        files = list(map(int, listed.split(",")))[1:]
+        self._sought = files[-1] if len(files) == SOUGHT_FILES else 0
+        gone: list[object] = [file for file in files if file not in self._unwritten and self._is_gone(file)]
+        return [seq for (seq,) in self._db.run_on_rows(_ROWS_IN, 1, gone)]
+
+    def _is_gone(self, file: int) -> bool:
+        return inode_of(self._folder.path_of(name_of(file))) is None
 
     def add(self, rows: list[Row]) -> list[Place]:
         """They can be read at once."""
@@ -86,13 +104,10 @@ class Bodies:
         if place.file in self._unwritten:
             return self._unwritten[place.file].get(place.offset)
         try:
-            body = self._folder.read(name_of(place.file), place.offset, place.size)
+            with reading():
+                body = self._folder.read(name_of(place.file), place.offset, place.size)
         except FileNotFoundError:
             return None
-        except OSError as error:
-            if not is_damage(error):
-                raise
-            raise Damaged(f"a large body cannot be read: {error.strerror}") from error
         return body if xxh3_64_intdigest(body) == place.checksum else None
 
     def remove(self, files: list[int]) -> None:
@@ -107,4 +122,4 @@ def name_of(file: int) -> str:
 
 
 def numbers_in(folder: DiskFolder) -> list[int]:
-    return [int(name.removeprefix(PREFIX)) for name in folder.names() if name.startswith(PREFIX)]
+    return [int(name.removeprefix(PREFIX)) for name in own(folder.names(), BODIES)]

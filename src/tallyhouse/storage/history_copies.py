@@ -15,7 +15,7 @@ from pathlib import Path
 
 from tallyhouse.storage.folder import DiskFolder, sync_path
 from tallyhouse.storage.history_bodies import name_of, numbers_in
-from tallyhouse.storage.history_database import Damaged
+from tallyhouse.storage.history_database import Damaged, reading
 from tallyhouse.storage.history_file import DATABASE, LAST_SEQ, Changes, HistoryFile
 from tallyhouse.storage.history_wipe import PAGE_BYTES
 from tallyhouse.wire.history import Part, Piece
@@ -88,7 +88,7 @@ class Sender:
     def _bodies(self, numbers: Iterable[int]) -> Iterator[Part]:
         for number in numbers:
             offset = 0
-            with suppress(FileNotFoundError):  # its last row has gone
+            with reading(), suppress(FileNotFoundError):  # its last row has gone
                 while data := self._folder.read(name_of(number), offset, PIECE_BYTES):
                     yield Part(number, offset, data)
                     offset += len(data)

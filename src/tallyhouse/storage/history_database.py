@@ -2,7 +2,7 @@
 
 import contextlib
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,6 +12,7 @@ import xxhash
 
 from tallyhouse.errors import Invalid
 from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.record import is_damage
 
 # Each statement, and each row that it gives, hands the interpreter to a busy loop for a millisecond or more.
 BATCH_ROWS = 2048  # in one statement
@@ -49,6 +50,10 @@ class Damaged(Exception):
     def __init__(self, what: str, seq: int | None = None) -> None:
         super().__init__(what)
         self.seq = seq
+
+
+class Gone(Damaged):
+    """An open file was deleted, moved or replaced, so that a restart would not find what is written to it."""
 
 
 class Database:
@@ -114,8 +119,19 @@ def _check_library() -> None:
             ) from None
 
 
+@contextlib.contextmanager
+def reading() -> Iterator[None]:
+    """For reads that do not go through SQLite. One that the disk fails is damage, like one that does."""
+    try:
+        yield
+    except OSError as error:
+        if is_damage(error) and not isinstance(error, FileNotFoundError):
+            raise Damaged(f"it cannot be read: {error.strerror}") from error
+        raise
+
+
 def _connect(path: Path) -> sqlite3.Connection:
-    with path.open("rb") as file:
+    with reading(), path.open("rb", buffering=0) as file:
         if file.read(100)[_WRITE_VERSION_AT:][:1] > bytes([_WAL_VERSION]):
             raise Damaged("the header is wrong")
     with contextlib.suppress(FileNotFoundError):  # a commit whose sync failed may be whole in the cache alone

@@ -15,9 +15,9 @@ import msgspec
 from msgspec.structs import replace
 
 from tallyhouse.errors import Invalid
-from tallyhouse.storage.folder import DiskFolder
+from tallyhouse.storage.folder import DiskFolder, inode_of
 from tallyhouse.storage.history_bodies import LARGE_BYTES, Bodies, Place
-from tallyhouse.storage.history_database import Damaged, Database, batches, checked, verified
+from tallyhouse.storage.history_database import Damaged, Database, Gone, batches, checked, verified
 from tallyhouse.storage.history_filter import KeyFilter
 from tallyhouse.storage.history_packs import PACKS_SCHEMA, Pack, Packs, packed
 from tallyhouse.storage.history_sizes import Sizes, row_bytes
@@ -127,11 +127,13 @@ class HistoryFile:
         self._changes: Changes | None = None
         self._unremoved: list[int] = []  # files that a copy still needed when they fell unused
         path = self._path = folder / DATABASE
+        self._wal = folder / f"{DATABASE}-wal"
         with contextlib.ExitStack() as opened:
             self._wiper = opened.enter_context(contextlib.closing(Wiper(path)))
             self._db = opened.enter_context(contextlib.closing(Database(path)))
             self._run = self._db.run
             self.state = self._start(folder)
+            self._inodes = {each: inode_of(each) for each in (path, self._wal)}
             self.is_unclaimed = self.state.owner != owner  # until the next commit
             if self.is_unclaimed and self.state.owner:
                 raise ForeignDataError(
@@ -174,6 +176,17 @@ class HistoryFile:
         """Let go of the file and of whatever was not committed."""
         self._opened.close()
 
+    def check_in_place(self) -> None:
+        moved = [path for path, inode in self._inodes.items() if inode not in (None, inode_of(path))]
+        if moved == [self._path]:  # or its pages would be taken for those of whatever is there now
+            self._wal.unlink()
+        if moved:
+            raise Gone(f"{moved[0].name} was deleted or replaced")
+
+    def rows_without_bodies(self) -> list[int]:
+        """Among the next few files of large bodies."""
+        return self._bodies.seek_some()
+
     def commit(self) -> None:
         self._bodies.sync()
         self.state.files = self._bodies.count
@@ -182,6 +195,7 @@ class HistoryFile:
         self._run("INSERT OR REPLACE INTO state VALUES (1, ?)", checked(self.state))
         self._run("COMMIT")
         self._run("BEGIN")
+        self.check_in_place()
         if not self.is_frozen:
             self._bodies.remove(self._unremoved)
             if self._changes:

@@ -11,6 +11,7 @@ from contextlib import closing
 from pathlib import Path
 
 from tallyhouse.consensus.ballot import epoch
+from tallyhouse.formats.file_names import DIFFERED, beside
 from tallyhouse.storage import history_work
 from tallyhouse.storage.folder import sync_path
 from tallyhouse.storage.history_database import Damaged
@@ -23,7 +24,7 @@ log = logging.getLogger(__name__)
 
 class Strays:
     def __init__(self, folder: Path, owner: str) -> None:
-        self.asides = sorted(folder.parent.glob(f"{folder.name}.differed-*"))  # yet to be gone through
+        self.asides = beside(folder, DIFFERED)  # yet to be gone through
         self._folder, self._owner = folder, owner
         self._start = self._next_start = -LAST_SEQ  # in the first of those
 

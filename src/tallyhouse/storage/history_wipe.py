@@ -14,6 +14,8 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
+from tallyhouse.storage.history_database import reading
+
 PAGE_BYTES = 2048
 STEP_PAGES = 1024
 _MAP_ENTRY_BYTES = 5  # a pointer map gives the kind of each of the pages that follow it
@@ -42,19 +44,24 @@ class Wiper:
         laps, pages = self._next
         self._end = laps + 1, pages
 
+    @reading()
     def read(self, offset: int, size: int) -> bytes:
         return os.pread(self._descriptor, size, offset)
 
+    @reading()
+    def _read_wal(self) -> bytes:
+        return self._wal.read_bytes()
+
     def pages_in_wal(self) -> set[int]:
         """Their places in the file, from 0."""
-        data, frame_bytes = self._wal.read_bytes(), _FRAME_HEADER_BYTES + PAGE_BYTES
+        data, frame_bytes = self._read_wal(), _FRAME_HEADER_BYTES + PAGE_BYTES
         return {
             int.from_bytes(data[at : at + 4]) - 1 for at in range(_WAL_HEADER_BYTES, len(data), frame_bytes)
         }
 
     def suspects_in_wal(self) -> set[int]:
         """The numbers of the pages there that may need wiping."""
-        data, frame_bytes = self._wal.read_bytes(), _FRAME_HEADER_BYTES + PAGE_BYTES
+        data, frame_bytes = self._read_wal(), _FRAME_HEADER_BYTES + PAGE_BYTES
         return {
             int.from_bytes(data[at : at + 4])
             for at in range(_WAL_HEADER_BYTES, len(data) - frame_bytes + 1, frame_bytes)
@@ -64,7 +71,7 @@ class Wiper:
     def step(self, suspects: set[int]) -> bool:
         """Wipe these pages and the pass's next ones. Returns whether the pass is over."""
         laps, done = self._next
-        data = os.pread(self._descriptor, STEP_PAGES * PAGE_BYTES, done * PAGE_BYTES)
+        data = self.read(done * PAGE_BYTES, STEP_PAGES * PAGE_BYTES)
         count = len(data) // PAGE_BYTES
         suspects = suspects | {done + n + 1 for n in range(count) if any(_leftovers(data, n * PAGE_BYTES))}
         for number in sorted(suspects):
@@ -76,7 +83,7 @@ class Wiper:
 
     def _wipe(self, number: int) -> None:
         offset = (number - 1) * PAGE_BYTES
-        page = os.pread(self._descriptor, PAGE_BYTES, offset) if self._is_tree_page(number) else b""
+        page = self.read(offset, PAGE_BYTES) if self._is_tree_page(number) else b""
         if len(page) == PAGE_BYTES:
             for start, stop in _leftovers(page, 0):
                 os.pwrite(self._descriptor, bytes(stop - start), offset + start)
@@ -87,7 +94,7 @@ class Wiper:
         if number <= 2 or not place:
             return False
         map_offset = (number - place - 1) * PAGE_BYTES
-        return os.pread(self._descriptor, 1, map_offset + (place - 1) * _MAP_ENTRY_BYTES) in _TREE_KINDS
+        return self.read(map_offset + (place - 1) * _MAP_ENTRY_BYTES, 1) in _TREE_KINDS
 
 
 def _leftovers(data: bytes, page: int) -> Iterator[tuple[int, int]]:

@@ -3,7 +3,7 @@
 A record has the replica's term, vote and identity, and the entries that follow `prev_index`. Records are
 never rewritten. One whose `prev_index` is lower replaces the entries after it when the log is replayed.
 
-- Records are numbered without gaps, so a missing segment shows.
+- Records are numbered without gaps, so a missing segment shows. Each segment is named for its first.
 - One write is in flight at a time, so only the very last record can be torn. Any other bad one is damage.
 - The mark (see mark.py) is set only after the record is synced.
 """
@@ -11,6 +11,7 @@ never rewritten. One whose `prev_index` is lower replaces the entries after it w
 import math
 from bisect import bisect_left, bisect_right
 from collections import deque
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import groupby
 from operator import attrgetter
@@ -20,12 +21,20 @@ import msgspec
 
 from tallyhouse.consensus.disk import Roll, Write
 from tallyhouse.consensus.messages import Entry
+from tallyhouse.formats.file_names import SEGMENT, own
 from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import BULK_BYTES, Folder
 from tallyhouse.storage.mark import Mark
-from tallyhouse.storage.record import DamageError, Format, Record, Stamp, is_damage
+from tallyhouse.storage.record import (
+    HEADER_BYTES,
+    DamageError,
+    Format,
+    Record,
+    Stamp,
+    claimed_number,
+    is_damage,
+)
 
-PREFIX = "log-"
 SEGMENT_BYTES = 8 << 20
 
 _decode = msgspec.msgpack.Decoder(Write).decode
@@ -84,6 +93,7 @@ class Replay:
 class LogFiles:
     def __init__(self, folder: Folder, format: Format, mark: Mark, segment_bytes: int) -> None:
         self.damaged: list[str] = []
+        self.misnamed: list[str] = []  # sound files, but of other records than their names say
         self._folder = folder
         self._format = format
         self._mark = mark
@@ -97,7 +107,9 @@ class LogFiles:
 
     def open(self) -> Replay:
         """Replay the last unbroken run of segments. Whatever comes before a break is listed as damaged."""
-        names = [name for name in self._folder.names() if name.startswith(PREFIX)]
+        listed = own(self._folder.names(), SEGMENT)
+        self.misnamed = list(filter(self._is_misnamed, listed))
+        names = [name for name in listed if name not in self.misnamed]
         replay = Replay()
         for at, name in enumerate(names):
             records = self._scan(name, is_last=name == names[-1])
@@ -146,7 +158,7 @@ class LogFiles:
         """The record is synced and marked."""
         assert self._torn
         write, segment, offset, header, body, stamp = self._torn
-        self._torn = None
+        self._torn, self._mark.last = None, stamp
         self._note(write, None if offset else segment, stamp, len(header) + len(body))
         self._cut(write.cut)
 
@@ -177,8 +189,8 @@ class LogFiles:
     def remove_through(self, index: int) -> None:
         """Remove the files that a snapshot at `index` covers. Safe to call from any thread."""
         needed = self.segments_after(index)
-        for name in self._folder.names():
-            if needed and name.startswith(PREFIX) and name < needed[0].name:
+        for name in own(self._folder.names(), SEGMENT):
+            if needed and name < needed[0].name:
                 self._folder.remove(name)
         self._folder.sync()
 
@@ -197,7 +209,7 @@ class LogFiles:
     def _draft(self, write: Write, fits: bool) -> Draft:
         body = self._encoder.encode(write)
         header, stamp = self._format.header(self._number + 1, body)
-        last = self._segments[-1] if fits else Segment(f"{PREFIX}{stamp.number:016d}", write.prev_index)
+        last = self._segments[-1] if fits else Segment(_name_of(stamp.number), write.prev_index)
         self._torn = Draft(write, last.name, last.size, header, body, stamp)
         return self._torn
 
@@ -206,6 +218,13 @@ class LogFiles:
             self._folder.remove(name)
         elif not self._segments[-1].spoiled:
             self._folder.truncate(name, offset)
+
+    def _is_misnamed(self, name: str) -> bool:
+        with suppress(OSError):  # which `_scan` judges
+            header = self._folder.read(name, 0, HEADER_BYTES).ljust(HEADER_BYTES)
+            if _name_of(claimed_number(header)) != name:
+                return self._format.parse(self._folder.read(name)) is not None
+        return False
 
     def _scan(self, name: str, is_last: bool) -> list[Record] | None:
         """A segment's records, or None if it is damaged.
@@ -244,3 +263,7 @@ class LogFiles:
         while cut and len(self._segments) > 1 and self._segments[1].prev_index <= cut:
             self._spent.append(self._segments.pop(0).name)
             del self._places[: bisect_right(self._places, self._spent[-1], key=attrgetter("segment"))]
+
+
+def _name_of(first: int) -> str:
+    return f"log-{first:016d}"

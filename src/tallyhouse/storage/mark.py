@@ -2,15 +2,17 @@
 
 import os
 import struct
+from contextlib import suppress
 
 from tallyhouse.storage.folder import Folder
-from tallyhouse.storage.record import Format, Stamp
+from tallyhouse.storage.record import ForeignDataError, Format, Stamp
 
 _BODY = struct.Struct("<Q")
 
 
 class Mark:
     def __init__(self, folder: Folder, name: str, format: Format) -> None:
+        self.last: Stamp | None = None  # that this process has set
         self._folder = folder
         self._name = name
         self._format = format
@@ -22,6 +24,14 @@ class Mark:
             return None
         return Stamp(record.stamp.number, *_BODY.unpack(record.body)) if record else None
 
+    def is_gone(self) -> bool:
+        """Any thread may ask. The system's cleaners can empty shared memory at any time."""
+        if (last := self.last) is None:
+            return False
+        with suppress(OSError, ForeignDataError):
+            return (found := self.get()) is None or found.number < last.number
+        return True
+
     def set(self, stamp: Stamp) -> None:
         path, contents = self.file_for(stamp)
         try:
@@ -29,6 +39,7 @@ class Mark:
         except OSError as error:
             cure = f"check {os.path.dirname(path)}, or set `marks` in node.toml"
             raise OSError(error.errno, f"{error.strerror} for its mark; {cure}") from None
+        self.last = stamp
 
     def file_for(self, stamp: Stamp) -> tuple[str, bytes]:
         """Its path and contents."""

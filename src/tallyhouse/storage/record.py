@@ -56,6 +56,11 @@ def claimed_size(data: bytes, offset: int = 0) -> int:
     return HEADER_BYTES + int(_FIELDS.unpack_from(data, offset)[-1])
 
 
+def claimed_number(header: bytes) -> int:
+    """Likewise."""
+    return int(_FIELDS.unpack_from(header)[-2])
+
+
 def owner_of(cluster: str, group: int) -> str:
     """What a stored file names, so that no other group takes it for its own."""
     return f"{cluster}/{group}"

@@ -30,6 +30,8 @@ class Scrubber:
         needed, names = self._log_files.segments_after(snapshot_index), self._folder.names()
         if missing := [each for each in needed if each.name not in names and not each.spoiled]:
             self._left, self._offset = deque(reversed(missing)), 0  # writes fail until the last is spoiled
+        elif snapshot_index and snapshot_file.NAME not in names:
+            self._left, self._offset = deque(), 0
         elif self._owed_bytes:
             return
         while self._left and self._left[0] not in needed:

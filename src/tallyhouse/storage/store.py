@@ -8,6 +8,7 @@ from tallyhouse.consensus.disk import (
     HardState,
     Job,
     Load,
+    MarkGoneError,
     Read,
     Rebuild,
     Result,
@@ -18,6 +19,7 @@ from tallyhouse.consensus.disk import (
     Write,
 )
 from tallyhouse.consensus.messages import Position
+from tallyhouse.formats.file_names import SET_ASIDE_LOG, own
 from tallyhouse.storage import snapshot as snapshot_file
 from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import Folder
@@ -65,7 +67,7 @@ class Store:
                 stored.entries, stored.commit = replay.entries[position.index - replay.base :], write.commit
         if stored.damage:
             stored.state = replace(stored.state, lost=True)
-        for name in damaged + self._log.damaged:
+        for name in damaged + self._log.damaged + self._log.misnamed:
             self._folder.rename(name, SET_ASIDE + name)
         self._folder.remove(snapshot_file.DRAFT)
         self._folder.sync()
@@ -83,6 +85,8 @@ class Store:
                     with suppress(OSError):  # the next save tries again, and raises the alarm
                         self._log.remove_spent(REMOVED_SHARE)
                     self._scrubber.step(job.snapshot_index)
+                    if self._mark.is_gone():
+                        return MarkGoneError()
                 case Read():
                     return self._log.read(job.first, job.last)
                 case Save():
@@ -129,9 +133,8 @@ class Store:
 
     def _save(self, job: Save) -> Snapshot | None:
         self._log.remove_spent(1)
-        for name in self._folder.names():
-            if name.startswith(SET_ASIDE):
-                self._folder.remove(name)
+        for name in own(self._folder.names(), SET_ASIDE_LOG):
+            self._folder.remove(name)
         data = job.produce()
         snapshot_file.save(self._folder, self._format, job.position, data)
         if job.purge:

@@ -62,7 +62,6 @@ class Archive:
     def __init__(
         self, folder: Path, cluster: str, group: int, peers: Peers, clock: Callable[[], float]
     ) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
         self._folder, self._peers, self.clock = folder, peers, clock
         self._history = History(folder / f"shard-{group}", owner_of(cluster, group))
         self.healer = Healer(self._history, peers, self._on_disk)
@@ -348,6 +347,7 @@ class Archive:
         return bool(self._write_error) or time.monotonic() - self._wrote_at > STALL_S
 
     def _measure_disk(self) -> None:
+        self._folder.mkdir(parents=True, exist_ok=True)  # even if it was deleted meanwhile
         self.free_bytes = shutil.disk_usage(self._folder).free
 
     async def _on_disk(self, work: Callable[..., T], *arguments: object) -> T:

@@ -53,8 +53,16 @@ class Healer:
 
     async def step(self) -> bool:
         """Fill some of the gaps, from a damaged file and from a peer. Returns whether there was progress."""
+        try:
+            salvaged: bool = await self._on_disk(self._history.salvage)
+        except OSError:  # whatever keeps it from reading its own files, peers may have the same rows
+            if await self._copy(salvaged=False):
+                return True
+            raise
+        return await self._copy(salvaged)
+
+    async def _copy(self, salvaged: bool) -> bool:
         history = self._history
-        salvaged: bool = await self._on_disk(history.salvage)
         gaps = history.gaps()[:MAX_GAPS_ASKED]
         if not gaps:
             history.damage, self.is_stuck, self._abandoned, self._replay_at = "", False, (), math.inf
