@@ -20,7 +20,7 @@ class Copies:
     def __init__(self, world, group):
         self._world, self._group = world, group
         self._made = [(0, 0, 0)]  # each applied entry's index and term, and the last record by then
-        self._held = dict.fromkeys(world.view.groups[group], ((), ()))  # as last seen, by node
+        self._parts = {}  # each node's latest history and member, which outlast their process
         self._checked = None
 
     def applied(self, index, term, seq):
@@ -30,12 +30,17 @@ class Copies:
     def check(self, harmed):
         for node in self._world.nodes:
             if self._group in node.apps and node.hosts[self._group].member:
-                self._held[node.name] = node.apps[self._group].archive._history._stored, self._logged(node)
+                history = node.apps[self._group].archive._history
+                self._parts[node.name] = history, node.hosts[self._group].member
+        held = {
+            name: (history._stored, self._logged(member)) for name, (history, member) in self._parts.items()
+        }
         names, last = {node.name for node in harmed}, self._made[-1][2]
-        if (state := (last, names, *self._held.values())) == self._checked:
+        if (state := (last, names, held)) == self._checked:
             return
         self._checked = state
-        lacked = {name: spans.gaps(spans.union(*held), last) for name, held in self._held.items()}
+        holders = self._world.view.groups[self._group]
+        lacked = {name: spans.gaps(spans.union(*held.get(name, ())), last) for name in holders}
         for nodes in combinations(sorted(lacked.keys() - names), (len(lacked) + 1) // 2):
             gaps = lacked[nodes[0]]
             for name in nodes:
@@ -44,10 +49,9 @@ class Copies:
                 where = f"the sound disks of {' and '.join(nodes)}"
                 raise Broken((7, f"shard {self._group}'s confirmed records {gaps} are not on {where}"))
 
-    def _logged(self, node):
+    def _logged(self, member):
         """The records that a replay of its log would make."""
-        member, made = node.hosts[self._group].member, self._made
-        log = member._log
+        log, made = member._log, self._made
         first = bisect_right(made, member._machine.snapshot_index, key=_index) - 1
         last = bisect_right(made, log.synced, key=_index) - 1
         while last > first and made[last][0] >= log.base and not log.has(*made[last][:2]):
