@@ -20,6 +20,7 @@ from tallyhouse.config.files import read_text, read_toml, write_file
 from tallyhouse.config.store import check_store, store_for
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid, Unavailable
+from tallyhouse.formats.file_names import DAMAGED, DIFFERED, beside
 from tallyhouse.formats.numbers import NEWEST
 from tallyhouse.formats.older import as_of
 from tallyhouse.model.view import GROUPS, NodeInfo, View, endpoint
@@ -201,8 +202,7 @@ class NodeConfig:
     def files(self, group: int) -> list[Path]:
         """All that a replica of this group may have stored."""
         history = self.history(group)
-        damaged = sorted(history.parent.glob(f"{history.name}.damaged*"))
-        set_aside = sorted(history.parent.glob(f"{history.name}.differed-*"))
+        damaged, set_aside = beside(history, DAMAGED), beside(history, DIFFERED)
         return [self.founding(group), self.log(group), history, *damaged, *set_aside, self.anchor(group)]
 
     def allow_founding(self, group: int, members: Sequence[str]) -> None:

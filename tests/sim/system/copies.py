@@ -9,7 +9,6 @@ from itertools import combinations
 from operator import itemgetter
 
 from tallyhouse.storage import spans
-from tests.sim.system.promises import Broken
 
 _index = itemgetter(0)
 
@@ -46,8 +45,9 @@ class Copies:
             for name in nodes:
                 gaps = spans.common(gaps, lacked[name])
             if gaps:
-                where = f"the sound disks of {' and '.join(nodes)}"
-                raise Broken((7, f"shard {self._group}'s confirmed records {gaps} are not on {where}"))
+                where = f"{' or '.join(nodes)} at {self._world.clock.now:.3f}"
+                text = f"confirmed records are on too few disks: {gaps} are not on {where}"
+                self._world.seen.too_few_copies.setdefault(self._group, text)
 
     def _logged(self, member):
         """The records that a replay of its log would make."""

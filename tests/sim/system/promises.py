@@ -71,6 +71,7 @@ def check(seen):
         findings += [(promise, text) for text in checker(seen)]
         if findings and checker is one_seal:
             break  # the others take each round's one seal for granted
+    findings += [(7, text) for text in seen.too_few_copies.values()]
     if findings:
         raise Broken(*findings)
 

@@ -199,6 +199,7 @@ class Seen:
     visits: dict = field(default_factory=_lists)  # by worker
     held_welcomes: dict = field(default_factory=_lists)  # by worker: when the network began to hold one
     uploads: dict = field(default_factory=_lists)  # by worker: a Span for each write that was slow to leave
+    too_few_copies: dict = field(default_factory=dict)  # by shard: the first time, in words
     tally: Counter = field(default_factory=Counter)  # of faults injected and checks made
 
     @property
