@@ -96,3 +96,24 @@ def test_a_reply_that_is_too_large_is_told_from_a_failure(gateway, profile, valu
         gateway.accept()
         kind, text = gateway.ask(1)
     assert kind == wire.ERROR and text.startswith(wire.OVERSIZE_TEXTS)
+
+
+NAMELESS_SAVE = """
+import json, os, sys
+for line in sys.stdin:
+    task = json.loads(line)
+    if task["input"]:
+        print(json.dumps({"save": "whose?"}), flush=True)
+    print(json.dumps({"task_id": task["task_id"], "value": os.getpid()}), flush=True)
+"""
+
+
+def test_a_save_that_could_be_either_tasks_is_refused_and_its_program_is_then_not_kept(gateway, caplog):
+    with serving(command(gateway.profile, NAMELESS_SAVE, slots=1)):
+        gateway.accept()
+        assert gateway.ask(1, 0) == gateway.ask(2, 0)
+        kind, text = gateway.ask(3, 1)
+        assert (kind, b'expected a "task_id" in each save and spend' in text) == (wire.ERROR, True)
+        answers = [gateway.ask(origin, 1) for origin in (4, 5)]
+    assert answers[0] != answers[1] and wire.ERROR not in dict(answers)
+    assert caplog.text.count("into its saves and spend") == 1

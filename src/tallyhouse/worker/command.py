@@ -1,7 +1,7 @@
 """Any program that reads a line of JSON and writes one back, as a program for child processes.
 
 The order of lines cannot show which task a line answers: one stray line would shift every later reply. So a
-process gets another task only if its replies repeat their task's `task_id`.
+process gets another task only if its replies, saves and spend repeat their task's `task_id`.
 """
 
 import json
@@ -64,6 +64,7 @@ class Command:
         self.main: Main = partial(_become, argv)
         self.name = f"the command {argv[0]!r}"
         self._task_ids = count(1)
+        self._has_nameless_notes = threading.Event()  # from any of its processes
         self._warn_once = cache(partial(warn, "the command %r %s", argv[0]))
         reads, self.logs = os.pipe()
         logs = BufferedReader(private(FileIO(reads, "r")))
@@ -71,7 +72,7 @@ class Command:
         self._copier.start()
 
     def converse(self) -> "Lines":
-        return Lines(self._task_ids, self._warn_once)
+        return Lines(self._task_ids, self._warn_once, self._has_nameless_notes)
 
     def allow(self, wait_s: float) -> float:
         return LAST_WORDS_S
@@ -97,8 +98,13 @@ class Lines:
     is_spent = False
     keeps_archive = False
 
-    def __init__(self, task_ids: Iterator[int], warn: Callable[[str], None]) -> None:
-        self._task_ids = task_ids
+    def __init__(
+        self,
+        task_ids: Iterator[int],
+        warn: Callable[[str], None],
+        has_nameless_notes: threading.Event | None = None,
+    ) -> None:
+        self._task_ids, self._has_nameless_notes = task_ids, has_nameless_notes or threading.Event()
         self._warn = warn
         self._task_id = 0
         self._answered_id = 0
@@ -175,6 +181,11 @@ class Lines:
             self.goes_on = False
         elif task_id != self._task_id:
             raise _unexpected(line, f'"task_id": {self._task_id}')
+        elif self._has_nameless_notes.is_set():
+            self._warn(
+                'is started afresh for each task; to keep it running, copy "task_id" into its saves and spend'
+            )
+            self.goes_on = False
         self._answered_id = self._task_id
         self._asked.clear()
         return result
@@ -197,7 +208,15 @@ class Lines:
     def _note(self, said: dict[str, object], result: Result | None, line: bytes) -> None:
         """Each sound part is kept, whatever is wrong with the others."""
         spend, save = said.get("spend"), said.get("save")
-        number = self._task_id if said.get("task_id") is None else said["task_id"]
+        if (number := said.get("task_id")) is None:
+            if spend is None and save is None and not said.get("confirm"):
+                return
+            number = self._task_id
+            self._has_nameless_notes.set()
+            if len(self._tickets) > 1:
+                raise _unexpected(
+                    line, 'a "task_id" in each save and spend, which could be an earlier task\'s'
+                )
         if result:
             if number != self._task_id or number == self._answered_id:
                 return
