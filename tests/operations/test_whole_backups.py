@@ -1,5 +1,6 @@
 """A backup is whole or says why not, whatever happens while it runs, and a restore can be run to its end."""
 
+import asyncio
 import itertools
 import resource
 import subprocess
@@ -15,10 +16,13 @@ from tallyhouse.backup import file, take
 from tallyhouse.backup.survey import survey
 from tallyhouse.config.node import load_node
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.rounds.replicated.records import is_seal
 from tallyhouse.rounds.replicated.rewind import rewound
 from tallyhouse.wire.backup import ExportHistory, ExportJobs, HistoryPage, JobIds, JobPage
+from tallyhouse.wire.calls import CreateJob
 from tests.operations.helpers import fleet, job_of, restored, run
+from tests.rounds.bench import spec_of
 from tests.seats.test_restored_rounds import with_a_saved_state
 from tests.worker.hosts import serving
 
@@ -169,3 +173,45 @@ def test_a_restore_needs_fewer_files_than_there_are_shards(tmp_path):
         timeout=60,
     )
     assert len(load_node(tmp_path / "new/a").view().groups) == 41
+
+
+@pytest.mark.slow
+def test_a_key_that_is_replaced_during_a_backup_does_not_go_back_to_its_open_draft(tmp_path):
+    async def slow_on_the_draft(task):
+        await asyncio.sleep(150 * (task.input == 1))
+        return task.input
+
+    def replace_with(value):
+        return job.submit(value, key="k", replace=True).result(30, ordered=False)
+
+    with (
+        LocalCluster(nodes=1, shards=1) as one,
+        fleet(one.profile("worker"), 1, handler=slow_on_the_draft),
+        th.connect(one.profile("admin")) as client,
+    ):
+        client.wait_for_workers(1, timeout=20)
+        job = job_of(client, "j", 1, deadline=200)
+        job.submit(1, key="k"), replace_with(2)
+        file.write(tmp_path / "backup", around_the_jobs(client, lambda: replace_with(3), lambda: None))
+    with restored(tmp_path / "backup", tmp_path / "new", names="x") as new, fleet(new.profile("worker"), 1):
+        new.start()
+        with th.connect(new.profile()) as client:
+            job = client.job("j")
+            assert job.submit(2, key="k").round == 2
+            assert [job.seal(1, timeout=30).value, job.seal(key="k").value] == [1, 2]
+            assert (job.submit(1, key="k").round, job.info().submitted) == (1, 2)
+
+
+def test_followers_are_left_out_with_a_source_whose_name_was_used_again(tmp_path):
+    def page(shard, *jobs):
+        stored = [encode(job) for job in jobs]
+        return JobPage(shard=shard, format=10, clock=0, keep_names=0, jobs=stored, index=1, last=9, done=True)
+
+    old, new = Jobs(lambda *_: None), Jobs(lambda *_: None)
+    old.follow_format(10), new.follow_format(10)
+    for id, name, source in (1, "drafts", None), (2, "best", "drafts"), (3, "last", "best"):
+        old.create(CreateJob(job=id, name=name, spec=spec_of(source=source)), 0.0)
+    new.create(CreateJob(job=4, name="drafts", spec=spec_of()), 0.0)
+    parts = [file.Head("c", 2, "today"), page(1, *old.values()), page(2, *new.values())]
+    file.write(tmp_path / "backup", parts)
+    assert [job.id for _, job in survey(tmp_path / "backup").jobs] == [4]

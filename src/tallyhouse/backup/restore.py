@@ -29,7 +29,13 @@ from tallyhouse.model.view import CATALOG
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.inputs import excuse_excess
 from tallyhouse.rounds.replicated.machine import Machine
-from tallyhouse.rounds.replicated.rewind import as_restored, make_backlog, mark_old_states, take_from_block
+from tallyhouse.rounds.replicated.rewind import (
+    as_restored,
+    make_backlog,
+    mark_old_states,
+    note_key,
+    take_from_block,
+)
 from tallyhouse.storage.folder import DiskFolder
 from tallyhouse.storage.history import History
 from tallyhouse.storage.record import owner_of
@@ -154,6 +160,8 @@ def _kept(machine: Machine, found: list[Record]) -> Iterator[Record]:
         if records.is_block(each.key):
             take_from_block(machine, each)
         if record := as_restored(machine, each):
+            if records.is_key(record.key):
+                note_key(machine, record)
             machine.seq += 1
             yield Record(machine.seq, record.key, record.body, record.expires)
 

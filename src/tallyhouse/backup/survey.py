@@ -161,9 +161,13 @@ def survey(source: Source) -> Contents:
     if wanted and contents.head.ends_with_ids:
         raise Invalid(f"{source} lacks part of the history of shard {min(wanted)}")
     newest = {(job.spec.team, job.name): job for _, job in sorted(contents.jobs, key=lambda pair: pair[1].id)}
-    for shard, job in contents.jobs:
-        if newest[job.spec.team, job.name] is not job:  # deleted and made again while the backup ran
-            del contents.machines[shard].jobs[job.id]
+    for shard, job in sorted(contents.jobs, key=lambda pair: pair[1].id):
+        jobs = contents.machines[shard].jobs
+        is_replaced = (
+            newest[job.spec.team, job.name] is not job
+        )  # deleted and made again while the backup ran
+        if is_replaced or (job.following and job.following.source not in jobs):  # a follower is deleted first
+            del jobs[job.id]
     for machine in contents.machines.values():
         links.relink(machine.jobs, machine.clock)
     for piece in () if isinstance(source, Path) else pieces_of(source, contents):

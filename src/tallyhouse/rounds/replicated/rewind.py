@@ -6,6 +6,7 @@ A spool stays as it is, and its blocks come with the history.
 
 import math
 from collections.abc import Collection
+from itertools import dropwhile
 from operator import attrgetter
 
 from msgspec.msgpack import encode
@@ -140,6 +141,19 @@ def take_from_block(machine: Machine, record: Record) -> None:
                 job.queue[place].input = stored.input
 
 
+def note_key(machine: Machine, record: Record) -> None:
+    """For a restored record of a key. No earlier round that is put back may take that key over.
+
+    The job's own `early_labels` may have named a later round, which has been left out.
+    """
+    job, label = machine.jobs[records.job_of(record.key) or 0], records.label_in(record.key)
+    if label in job.labels and (number := records.round_of(record) or 0) > job.labels[label][0]:
+        job.early_labels[label] = number
+        del job.labels[label]
+    elif label in job.early_labels:
+        job.early_labels[label] = max(job.early_labels[label], records.round_of(record) or 0)
+
+
 def as_restored(machine: Machine, record: Record) -> Record | None:
     """A backup's history may go on past its jobs. What it says of later rounds is left out."""
     is_drop = record.key.startswith(DROP) and not record.drops_a_job
@@ -167,8 +181,8 @@ def as_restored(machine: Machine, record: Record) -> Record | None:
 
 
 def _stepped_back(record: Record, job: Job) -> Record | None:
-    """A key's record with only its settled rounds, whose seals then say the rest."""
+    """A key's record from its last settled round back, whose seal then says the rest."""
     listed = sorted(records.label_decoder.decode(record.body).earlier, reverse=True)
-    if not (kept := [(number, input_hash) for number, input_hash in listed if job.has_settled(number)]):
+    if not (kept := list(dropwhile(lambda each: not job.has_settled(each[0]), listed))):
         return None
     return replace(record, body=encode(records.Asked(*kept[0], earlier=kept[1:])))
