@@ -20,7 +20,7 @@ import struct
 import sys
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Set
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -82,6 +82,7 @@ _ENCODED = (
     str | int | float | bytes | bytearray | memoryview | np.ndarray | np.generic | Scored | Weighted | Blob
 )
 
+Order = Literal["sorted"] | None  # of dicts' keys
 Pieces = list[bytes | memoryview]  # of an encoded value. Each view is of a large array or large bytes.
 
 
@@ -139,30 +140,30 @@ def text_fault(error: UnicodeEncodeError) -> str:
     )
 
 
-def canonical(data: bytes) -> bytes:
+def canonical(data: bytes, order: Order = "sorted") -> bytes:
     """An encoded value with every dict's keys sorted by code point, and no names of blobs. It never raises.
 
     Stored keys and seals hold hashes of this form, so it must not change. Bytes that are no value stay as
-    they are.
+    they are. With no `order`, so do the keys.
     """
     if len(data) >= _LEAST_OF_FLAT.get(data[:1], math.inf):
         return data
     try:
-        return _sort_keys(data, MAX_DEPTH)
+        return _sort_keys(data, MAX_DEPTH, order)
     except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError):
         return data
 
 
-def _sort_keys(data: bytes | memoryview, depth: int) -> bytes:
+def _sort_keys(data: bytes | memoryview, depth: int, order: Order) -> bytes:
     """Replicas do this for each input, so only an extension is visited in Python."""
 
     def sort_extension(code: int, payload: memoryview) -> Ext:
         if code == EXT_BLOB:
             return Ext(code, Stub.parse(payload).content.payload())
         holds_values = code in (EXT_SCORED, EXT_WEIGHTED) and depth > 0
-        return Ext(code, _sort_keys(payload, depth - 1) if holds_values else bytes(payload))
+        return Ext(code, _sort_keys(payload, depth - 1, order) if holds_values else bytes(payload))
 
-    return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order="sorted")
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(data, ext_hook=sort_extension), order=order)
 
 
 def with_nans_as(nan: float, data: bytes) -> bytes:

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 import tallyhouse as th
 from tallyhouse.client.map_calls import MapCalls
 from tallyhouse.client.retries import Retries
+from tallyhouse.client.window import Window
+from tallyhouse.wire.calls import BATCH_INPUTS
 from tests.client.test_questions import raises, release  # noqa: F401
 from tests.worker.hosts import eventually
 
@@ -61,3 +63,29 @@ def test_a_bad_draft_does_not_undo_its_correction(crew, release):
     job = crew.job(th.Sum(), fanout=1, attempts=1, deadline=20)
     assert [seal.status for seal in job.map(BOTH, replace=True)] == ["short", "complete"]
     assert job.seal(key="k").unchecked_value == CORRECTED
+
+
+@pytest.mark.parametrize("ordered", [True, False])
+def test_a_change_of_version_does_not_ask_a_draft_after_its_correction(crew, release, ordered, monkeypatch):
+    broken = release("r1", lambda task: asyncio.sleep(150) if task.input == DRAFT else raises(task))
+    job, finished, finish = crew.job(th.Sum(), fanout=1, deadline=200), [], Window.finish
+    monkeypatch.setattr(Window, "finish", lambda self, item: finished.append(item) or finish(self, item))
+    with ThreadPoolExecutor(1) as pool:
+        seals = pool.submit(list, job.map(iter(BOTH), replace=True, ordered=ordered))
+        eventually(lambda: finished, 30)
+        broken.leave()
+        sound = release("r2", lambda task: task.input)
+        assert [seal.status for seal in seals.result(60)] == ["short", "short"]
+    assert not sound.inputs and job.seal(key="k", ordered=False).round == 2
+
+
+@pytest.mark.parametrize("how", ["map", "enqueue"])
+def test_a_rerun_that_ends_before_a_correction_does_not_undo_it(crew, release, how):
+    release("r1", lambda task: task.input)
+    job = crew.job(th.Sum(), fanout=1, deadline=20)
+    assert [seal.value for seal in job.map(BOTH, replace=True)] == [DRAFT, CORRECTED]
+    between = [(n, 0) for n in range(BATCH_INPUTS)] if how == "enqueue" else []
+    job.pause()
+    with pytest.raises(th.Invalid):
+        list(getattr(job, how)([BOTH[0], *between, ("bad", object()), BOTH[1]], replace=True))
+    assert job.seal(key="k").value == CORRECTED

@@ -13,7 +13,7 @@ from tallyhouse.client.retries import ASKS, Retries
 
 def seal(status="short", closed_by="deadline", **counts):
     """Of a round with three seats and a floor of two."""
-    usual = dict.fromkeys(["owed", "silent", "failed", "unoffered", "waiting", "unknown"], 0)
+    usual = dict.fromkeys(["fresh", "owed", "silent", "failed", "unoffered", "waiting", "unknown"], 0)
     usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1, "disrupted": False}
     usual |= {"failures": {}}
     return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)

@@ -60,14 +60,19 @@ def test_a_standing_input_keeps_its_order_and_another_order_is_the_same_question
     job.close()
 
 
-def test_two_orders_of_the_same_keys_are_one_question(shared, echoes, submit):
+def test_two_orders_of_the_same_keys_are_one_question_unless_one_is_to_replace(shared, echoes):
     first = echoes.submit(ITEM, key="k").result(20)
     assert echoes.submit(REORDERED, key="k").round == 1
     assert Api(shared)("POST", ROUNDS, {"input": REORDERED, "key": "k"}, job=echoes.name)["round"] == 1
     assert repr(first.value[0].item) == repr(ITEM)
     with pytest.raises(th.Conflict):
         echoes.submit(ITEM | {"reasoning": "second"}, key="k")
-    assert submit(echoes, "a.jsonl", json.dumps(ITEM)) == submit(echoes, "b.jsonl", json.dumps(REORDERED))
+    assert repr(echoes.submit(REORDERED, key="k", replace=True).result(20).value[0].item) == repr(REORDERED)
+
+
+def test_a_file_without_keys_is_graded_once_for_each_order_of_its_fields(echoes, submit):
+    first, other, again = (submit(echoes, "a.jsonl", json.dumps(each)) for each in (ITEM, REORDERED, ITEM))
+    assert first == again != other and echoes.info().submitted == 2
 
 
 def test_the_order_of_keys_or_of_votes_changes_no_result(crew):

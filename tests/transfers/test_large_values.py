@@ -9,9 +9,14 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse.backup.objects import with_objects
+from tallyhouse.client.connection import Connection
 from tallyhouse.client.stowing import Stower
+from tallyhouse.config.profile import load_profile
+from tallyhouse.transfers.store import StoreDown
 from tests.client.test_examples import run as run_example
 from tests.operations.helpers import job_of, run
 from tests.tasks.test_kinds import way
@@ -281,3 +286,48 @@ def test_a_late_follower_knows_a_stored_input_by_its_content(crew):
     merges = crew.job(th.Sum(), source=drafts, **ONE)
     assert merges.seal(key="k", timeout=60).value == len(large)
     assert merges.submit(large, key="k").result(60).round == 1
+
+
+def test_a_rerun_uploads_no_input_that_has_its_round_or_is_out_of_time(shared, crew, monkeypatch):
+    async def fail(*_):
+        raise StoreDown("the store is down")
+
+    crew.hire(lambda task, _: len(task.input), 1)
+    job, inputs = crew.job(th.Sum(), **ONE), {n: noise(n, 2 * MB) for n in range(3)}
+    assert [seal.round for seal in job.map(inputs)] == [1, 2, 3]
+    monkeypatch.setattr(Stower, "_upload", fail)
+    with th.connect(shared.profile()) as other:
+        again = other.job(job.name)
+        assert again.submit(inputs[1], key=1).round == 2 and again.enqueue(inputs) == 3
+        seals = again.map(inputs | {"new": noise(9, 2 * MB)}, timeout=1)
+        assert [seal.status for seal in seals] == ["complete"] * 3 + ["short"]
+
+
+def test_an_uploads_time_does_not_count_against_the_clients_timeout(shared, crew, monkeypatch):
+    async def slowly(*arguments):
+        late[0] += 1000
+        return await upload(*arguments)
+
+    job, upload, late = crew.job(th.Sum(), paused=True, **ONE), Stower._upload, [0]
+    monkeypatch.setattr(Stower, "_upload", slowly)
+    monkeypatch.setattr("tallyhouse.client.stowing.monotonic", lambda: time.monotonic() + late[0])
+    monkeypatch.setattr(Connection, "_clock", lambda self: time.monotonic() + late[0])
+    with th.connect(shared.profile(), timeout=20) as other:
+        again = other.job(job.name)
+        assert again.submit(noise(1, 2 * MB)).round == 1 and again.enqueue({"k": noise(2, 2 * MB)}) == 1
+
+
+def test_a_backup_fetches_objects_from_nodes_that_its_profile_does_not_list(
+    shared, crew, tmp_path, monkeypatch
+):
+    def note_nodes(parts, ask, nodes, *others):
+        eventually(lambda: len(set(nodes._addresses())) == len(shared.names), 20)
+        return with_objects(parts, ask, nodes, *others)
+
+    admin = load_profile(shared.profile("admin"))
+    old = replace(admin, nodes=dict(list(admin.nodes.items())[:2]))
+    monkeypatch.setattr("tallyhouse.cli.backup.connected", lambda _: th.connect(old))
+    monkeypatch.setattr("tallyhouse.cli.backup.load_profile", lambda _: old, raising=False)
+    monkeypatch.setattr("tallyhouse.cli.backup.with_objects", note_nodes)
+    options = "--rate", 1000, "--allow-missing"  # other tests damage objects
+    run("backup", tmp_path / "backup", *options, "--profile", shared.profile("admin"))

@@ -30,11 +30,10 @@ from tallyhouse.cli.nodes import (
 )
 from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import SECRET_FILE
-from tallyhouse.config.profile import VARIABLE, load_profile
+from tallyhouse.config.profile import VARIABLE
 from tallyhouse.config.store import check_store, is_folder, store_named
 from tallyhouse.errors import Invalid
 from tallyhouse.text import counted
-from tallyhouse.transfers.store import Nodes
 
 place_argument = click.argument(
     "place", metavar="FILE|URL", callback=lambda context, option, given: _place(given)
@@ -121,10 +120,9 @@ def _take(place: str, profile: str | None, bytes_per_s: float) -> None:
         raise Invalid(f"{place} is a directory or a bucket; name a new file, or add --follow")
     _clean_up_at_signals()
     with connected(profile) as client:
-        admin, path = load_profile(profile), Path(place)
+        path = Path(place)
         parts = take.parts(take.paced(client.call, bytes_per_s))
-        nodes = Nodes.of(admin, lambda: admin.nodes)
-        with closing(with_objects(parts, client.call, nodes, path.parent, bytes_per_s)) as whole:
+        with closing(with_objects(parts, client.call, client._nodes, path.parent, bytes_per_s)) as whole:
             file.write(path, take.with_tokens(whole, client.call))
 
 

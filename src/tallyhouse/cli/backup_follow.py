@@ -15,12 +15,10 @@ from tallyhouse.backup.continuous.segments import Segments, Status, read_status
 from tallyhouse.backup.continuous.writer import BEAT_S, Writer
 from tallyhouse.cli.connect import connected
 from tallyhouse.config.addresses import check_address
-from tallyhouse.config.profile import load_profile
 from tallyhouse.config.store import make_folder
 from tallyhouse.errors import Conflict, Invalid, Unavailable
 from tallyhouse.model.view import View, endpoint
 from tallyhouse.text import counted
-from tallyhouse.transfers.store import Nodes
 from tallyhouse.wire.api import ReadView
 
 BEHIND_S = 10.0  # past which it warns, as often
@@ -29,17 +27,17 @@ START_S = 20.0  # for which the store may be out of reach at the start, since it
 
 
 def follow(url: str, profile: str | None, bytes_per_s: float, metrics: str | None) -> None:
-    admin = load_profile(profile)
-    with suppress(KeyboardInterrupt), connected(admin) as client:
+    with suppress(KeyboardInterrupt), connected(profile) as client:
         client.call(ReadView(), View)  # so a token that is not an admin's makes no folder
         make_folder(url)
-        with closing(_begin(url, client.cluster)) as writer:
-            nodes = Nodes.of(admin, lambda: admin.nodes)
-            with closing(Follower(writer, client.call, nodes, bytes_per_s, _warn)) as follower:
-                if metrics:
-                    _serve_metrics(metrics, writer)
-                _say(f"Following cluster {client.cluster} to {url}. Stop it with Ctrl-C or SIGTERM.")
-                _run(writer, follower)
+        with (
+            closing(_begin(url, client.cluster)) as writer,
+            closing(Follower(writer, client.call, client._nodes, bytes_per_s, _warn)) as follower,
+        ):
+            if metrics:
+                _serve_metrics(metrics, writer)
+            _say(f"Following cluster {client.cluster} to {url}. Stop it with Ctrl-C or SIGTERM.")
+            _run(writer, follower)
 
 
 def _run(writer: Writer, follower: Follower) -> None:

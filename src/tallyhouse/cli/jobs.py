@@ -177,7 +177,7 @@ def _table(jobs: list[JobInfo]) -> str:
             "deadline": f"{info.spec.deadline:g} s",
             "every": "-" if info.spec.every is None else f"{info.spec.every:g} s",
             "queued": info.submitted - info.opened,
-            "open": info.opened - info.sealed,
+            "open": info.opened - info.settled,
             "sealed": info.sealed,
             "partial": info.partial,
             "short": info.short,

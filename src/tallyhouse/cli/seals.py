@@ -1,5 +1,6 @@
 """Commands that read seals: `job watch`, `job export`, `explain` and `verify`."""
 
+import re
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -87,7 +88,13 @@ def watch(
 
 @click.command()
 @click.argument("name")
-@click.option("--after", type=click.IntRange(0), default=0, help="Start after this round.")
+@click.option(
+    "--after",
+    type=click.IntRange(0),
+    default=0,
+    help="Default: from the oldest that is kept.",
+    metavar="ROUND",
+)
 @count_option
 @click.option("--contributors/--no-contributors", default=True, help="With any kept values. Default: yes.")
 @click.option(
@@ -116,7 +123,7 @@ def export(
     with connected(profile) as client:
         job = attach(client, name)
         aggregate = job.spec.aggregate
-        seals = islice(job.seals(after, follow=False), count)
+        seals = islice(job.seals(after, follow=False) if after else _kept_seals(job), count)
         try:
             for some in _read_ahead(_with_details(seals, job, contributors)):
                 lines = (
@@ -125,7 +132,23 @@ def export(
                 )
                 click.echo(msgspec.json.Encoder().encode_lines(lines), nl=False)
         except Expired as error:
-            raise Expired(f"{error}. Start later with --after") from None
+            raise Expired(f"{error}. To export all that are kept, leave out --after") from None
+
+
+def _kept_seals(job: Job) -> Iterator[Seal]:
+    """Rounds may go on expiring, faster than anyone could follow with `--after`."""
+    after = 0
+    while True:
+        try:
+            for seal in job.seals(after, follow=False):
+                yield seal
+                after = seal.round
+            return
+        except Expired as error:
+            oldest = re.search(r"the oldest round kept is (\d+)$", str(error))
+            last = max(after + 1, int(oldest[1]) - 1 if oldest else 0)
+            click.echo(f"Rounds {after + 1:,} to {last:,} have expired, and are left out.", err=True)
+            after = last
 
 
 def _export_table(name: str, profile: str | None, seats: bool, **options: Any) -> None:

@@ -19,11 +19,12 @@ from tallyhouse.cli.connect import attach, connected
 from tallyhouse.cli.definition import named_texts
 from tallyhouse.cli.inputs import Input, file_argument, file_options, read_inputs, with_row_numbers
 from tallyhouse.cli.seals import HEADING, echo_lines, load_option, seal_line
+from tallyhouse.client.items import Key
 from tallyhouse.client.stand_ins import NO_ROUND
 from tallyhouse.client.stowing import most_bytes
 from tallyhouse.client.sync import Client, Job, Run, Seal
 from tallyhouse.client.window import Encoded, Pair, known_keys, sample_of
-from tallyhouse.errors import Conflict
+from tallyhouse.errors import Conflict, JobClosed
 from tallyhouse.model.job import describe_version
 from tallyhouse.text import counted
 
@@ -54,8 +55,14 @@ class _Tally:
     short_keys: list[str] = field(default_factory=list)
     short_versions: set[str | None] = field(default_factory=set)
     changed_keys: list[str] = field(default_factory=list)  # which have a round with another input
+    closed_keys: list[str] = field(default_factory=list)  # which a closed job has no round for
+    why_closed: str = ""  # for the first of those
     first_short: Seal | None = None
     stopped: int = 0  # rounds, before or after they started
+
+    def add_closed(self, key: Key, error: Conflict) -> None:
+        self.closed_keys.append(str(key))
+        self.why_closed = self.why_closed or str(error)
 
     def add(self, seal: Seal) -> None:
         self.statuses[seal.status] += 1
@@ -147,7 +154,9 @@ def submit(
     with connected(profile) as client:
         found = attach(client, name)
         output = _Output(found, len(inputs), as_json, load, tally)
-        job = Run(found, [], output.flush)
+        job = Run(
+            found, [], output.flush, minds_order=reading["key_field"] is None, on_closed=tally.add_closed
+        )
         if isinstance(inputs, list):
             if inputs[0].row_numbers:
                 inputs = _as_graded(job, inputs, reading["key_field"], version)
@@ -174,7 +183,8 @@ def submit(
         finally:
             signal.signal(signal.SIGTERM, on_sigterm)
     _summarize(name, tally)
-    left = len(inputs) - tally.statuses.total() - len(tally.changed_keys) if timeout else 0
+    passed_over = len(tally.changed_keys) + len(tally.closed_keys)
+    left = len(inputs) - tally.statuses.total() - passed_over if timeout else 0
     if timeout and (left or tally.stopped):
         _tell_timeout(left, tally.stopped)
     _check_conflicts(tally)
@@ -214,11 +224,18 @@ def _tell_queued(job: Job, records: int, as_json: bool) -> None:
 
 
 def _check_conflicts(tally: _Tally) -> None:
-    if tally.changed_keys:
-        raise Conflict(
-            f"{counted(len(tally.changed_keys), 'record')} got no grade, as the key has a round with "
-            f"another input: {_some(tally.changed_keys)}. To grade the new input, add --replace"
+    reasons = []
+    if keys := tally.changed_keys:
+        reasons.append(
+            f"{counted(len(keys), 'record')} got no grade, as the key has a round with "
+            f"another input: {_some(keys)}. To grade the new input, add --replace"
         )
+    if keys := tally.closed_keys:
+        reasons.append(
+            f"{counted(len(keys), 'record')} got no round: {_some(keys)}. The first: {tally.why_closed}"
+        )
+    if reasons:
+        raise (JobClosed if tally.closed_keys else Conflict)(". ".join(reasons))
 
 
 def _check_sizes(client: Client, file: Path, inputs: list[Input], fanout: int) -> None:

@@ -88,6 +88,10 @@ class Deadline:
     def limit(self) -> asyncio.Timeout:
         return asyncio.timeout(self.wait_s)
 
+    def excuse(self, seconds: float) -> None:
+        """For time that went on the caller's own work, such as an upload."""
+        self._at += seconds
+
     def note(self, cause: str, is_stated: bool = False) -> None:
         """What a node has stated is worth more than a silence or a lost link, which are only added to it."""
         if is_stated or not self.cause:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tallyhouse import limits, values
 from tallyhouse.client.items import Item, OnConflict
-from tallyhouse.client.window import Pair, item_of, log
+from tallyhouse.client.window import Keyed, Pair, drafts_among, item_of, log, pairs_of
 from tallyhouse.errors import Conflict, Unavailable
 from tallyhouse.model.job import UNDECIDED
 from tallyhouse.wire.caller import Ask, Caller
@@ -45,18 +45,18 @@ class Enqueuer:
         self._model, self._caller, self._in_time, self._on_conflict = model, caller, in_time, on_conflict
         self._name, self._wait = name, ""  # why its queue did not move, as last heard
         self._held: deque[Item] = deque()  # taken, and not yet concluded
+        self._drafts = set[int]()
         self._must_choose = model.is_chosen = model.version == UNDECIDED
         model.is_backlog = True
 
-    def steps(
-        self, pairs: Iterable[Pair], keys: list[str], unsent: deque[Pair]
-    ) -> Generator[Step, None, None]:
+    def steps(self, inputs: Keyed, keys: list[str], unsent: deque[Pair]) -> Generator[Step, None, None]:
         """Run each before taking the next. `keys` are as from `known_keys`.
 
         `unsent` gets the inputs taken that may have no round.
         """
+        self._drafts = drafts_among(inputs) if self._model.replace else set()
         try:
-            for batch in self._batches(pairs):
+            for batch in self._batches(pairs_of(inputs)):
                 if self._must_choose:
                     yield self._choose_version(keys or [item.key for item in batch])
                 yield self._send(batch)
@@ -96,6 +96,7 @@ class Enqueuer:
                 input_hash=item.input_hash,
                 raw_hash=item.raw_hash,
                 request=request,
+                is_draft=item.place in self._drafts,
             )
             for item, request in zip(batch, new_requests(len(batch)), strict=True)
         ]

@@ -19,6 +19,7 @@ class Item:
     raw_hash: bytes = b""  # see Submit
     place: int = 0  # among the run's inputs
     given_key: Key = ""
+    is_draft: bool = False  # its run has a later input for its key
     outcome: SealRecord | Exception | None = None
     is_done: bool = False  # its outcome is final
     seal: SealRecord | None = None  # of its latest round

@@ -30,16 +30,16 @@ from tallyhouse.client.pacing import Pacer
 from tallyhouse.client.ramp import Ramp
 from tallyhouse.client.rounds import Round, Seal, checked
 from tallyhouse.client.stowing import Stower, most_bytes, needs_store
-from tallyhouse.client.tables import TableReader, check_table
+from tallyhouse.client.tables import TableReader, check_table, warn_of_settled
 from tallyhouse.client.tracing import meta_to_send
 from tallyhouse.client.waiters import PAGE, SettledWaiters, Waiters
-from tallyhouse.client.window import Keyed, Pair, Window, key_text, known_keys, pairs_of
+from tallyhouse.client.window import Keyed, Pair, Window, drafts_among, key_text, known_keys
 from tallyhouse.errors import Conflict, Invalid, JobClosed, NotFound
 from tallyhouse.model.contributors import Contributor, contributors_of
 from tallyhouse.model.explaining.progress import Progress
 from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.notes import Meta, checked_amounts
-from tallyhouse.model.question import hashes_of_input, lost_round
+from tallyhouse.model.question import hashes_in_order, lost_round
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.transfers.blobs import Blobs, Data
@@ -101,6 +101,7 @@ class Job:
         self._details = Details(info.id, info.name, self._forward, self._blobs)
         self._maps = Maps(connection, info.id, info.name)
         self._owner = b""  # of the inputs that it maps or enqueues: see sync.Run
+        self._minds_order = False  # likewise
 
     def __repr__(self) -> str:
         return f"<Job {self.name!r}>"
@@ -125,7 +126,7 @@ class Job:
         key = None if key is None else key_text(key)
         call = self._submit_model(named := self._named.at(version), retry, replace, meta)
         call.input, call.key, call.after = encode_input(input), key, after
-        call.input_hash, call.raw_hash = hashes = hashes_of_input(call.input)
+        call.input_hash, call.raw_hash = hashes = hashes_in_order(call.input)
         await self._maps.after_those_left()
         deadline = self._connection.deadline(self._connection.timeout)
         async with self._pacer.turn(self.id, deadline):
@@ -157,6 +158,7 @@ class Job:
         """
         inputs = keyed(inputs, key)
         taken = Window(window, ordered, on_conflict)
+        taken.drafts = drafts_among(inputs) if replace else set()
         mapper = self._mapper(known_keys(inputs), taken, retry, replace, version, timeout, meta)
 
         async def due() -> AsyncIterator[Seal]:
@@ -220,7 +222,7 @@ class Job:
         inputs = keyed(inputs, key)
         queue = self._enqueuer(retry, replace, version, on_conflict, meta)
         await self._maps.after_those_left()
-        steps = queue.steps(pairs_of(inputs), known_keys(inputs), self._maps.unsent)
+        steps = queue.steps(inputs, known_keys(inputs), self._maps.unsent)
         with contextlib.closing(steps):
             for step in steps:
                 await step
@@ -307,7 +309,8 @@ class Job:
 
         Without `follow` it stops at the latest seal as of its start. `timeout` bounds the wait for each one.
         """
-        until = None if follow else (await self.info()).sealed
+        info = None if follow else await self.info()
+        until = info.sealed if info else None
         asked, sealed_by = monotonic(), ""
         while records := await self._batch(after, sealed_by, until, timeout):
             caught_up = follow and monotonic() - asked > IDLE_S
@@ -317,6 +320,8 @@ class Job:
             if caught_up and monotonic() < unhurried_until:
                 await self._connection.company()
             after, asked, sealed_by = records[-1].round, monotonic(), records[-1].cluster
+        if info:
+            warn_of_settled(info)
 
     async def detail(self, round: int, *, names: bool = True, values: bool = False) -> Detail:
         """A sealed round's contributors as they are stored."""
@@ -484,6 +489,7 @@ class Job:
                 most_bytes=self._most_bytes,
                 seats_each=self.spec.seats_per_worker,
                 spec=self.spec,
+                minds_order=self._minds_order,
             ),
         )
 
@@ -496,7 +502,7 @@ class Job:
         meta: Meta | None,
     ) -> Enqueuer:
         model = self._submit_model(self._named.at(version), retry, replace, meta)
-        model.owner = self._owner
+        model.owner, model.minds_order = self._owner, self._minds_order
         return Enqueuer(self.name, model, self._caller, self._in_time, on_conflict)
 
     def _submit_model(self, named: Named, retry: AskAgain, replace: bool, meta: Meta | None) -> Submit:

@@ -17,8 +17,8 @@ grade. So is one whose errors tell of an outage, since a run's last few rounds c
 round that started after that has a grade, it is asked one more time. With nothing else left to run, those
 that are set aside serve as probes, once each. Unless the shard spaces those out, the run tries only two.
 
-No input is asked more than `ASKS` times in one run, and a short round never hides a grade. Where the run may
-not have seen all of a key's rounds, it **recalls** the key: it submits it once more, asking nothing again.
+No input is asked more than `ASKS` times in one run, and no round hides a fuller one's grade. Where the run
+may not have seen all of a key's rounds, it **recalls** the key: it submits it again, and asks for no round.
 """
 
 import itertools
@@ -140,10 +140,12 @@ class Retries:
         self._deadly.discard(item)
         self.running -= 1
         if seal.status != "short":
-            item.grade, self._graded_start = seal, max(self._graded_start, seal.started)
-            self._probes = 0
+            is_thinner = item.grade and item.grade.fresh > seal.fresh and _may_be_thin(seal)
+            if not is_thinner or item.fallback is not None:
+                item.grade = seal
+            self._graded_start, self._probes = max(self._graded_start, seal.started), 0
             if seal.status == "complete" or item.was_sealed:
-                self._end(item, seal)
+                self._settle(item)
                 return
         elif (seal.silent or seal.unknown) and not _handlers_failed(seal):
             self._deadly_until = max(self._deadly_until, seal.started + seal.elapsed)
@@ -268,10 +270,12 @@ class Retries:
         assert item.seal is not None
         if item.seal.status == "short":
             self.short_keys.add(item.key)
-        if self.enabled == "thin" and item.grade is None and item.fallback is None:
-            self._recall(item, item.seal)
+        best = item.grade or item.seal
+        may_hide = self.enabled == "thin" and _may_be_thin(best) and not (item.grade and item.was_sealed)
+        if may_hide and item.fallback is None:
+            self._recall(item, best)
         else:
-            self._end(item, item.grade or item.seal)
+            self._end(item, best)
 
     def _recall(self, item: Item, fallback: SealRecord | Exception) -> None:
         item.fallback = fallback
@@ -281,6 +285,12 @@ class Retries:
         item.outcome = outcome
         self._deadly.discard(item)
         self._finish(item)
+
+
+def _may_be_thin(seal: SealRecord) -> bool:
+    """A quorum is that of the whole fan-out only if every seat was in the base."""
+    has_every_seat = seal.fresh + seal.owed == max(seal.fanout, seal.most_seats)
+    return seal.status != "complete" or not (has_every_seat or seal.closed_by == "decided")
 
 
 def _may_have_lost_workers(item: Item, seal: SealRecord, seats_each: int) -> bool:

@@ -1,7 +1,7 @@
-"""What `map` gives at its timeout for an input that can have no seal by then.
+"""What `map` gives for an input whose seal it will not wait for. It is no round's seal, so its number is 0.
 
-Its round may be another call's too, even a dead driver's, or still to come from the job's source. Or the job
-may have no room for it. The stand-in is no round's seal, so its number is 0.
+At a timeout, the input's round may be another call's too, even a dead driver's, or still to come from the
+job's source, or the job may have no room. At a change of version, the input may have been replaced.
 """
 
 from tallyhouse.model.job import JobSpec

@@ -22,7 +22,8 @@ from tallyhouse.client.items import Key, OnConflict
 from tallyhouse.client.keyed_rows import Rows, keyed
 from tallyhouse.client.mapping import Mapper
 from tallyhouse.client.seal import BaseSeal
-from tallyhouse.client.window import Keyed, Pair, Window, known_keys, pairs_of
+from tallyhouse.client.tables import warn_of_settled
+from tallyhouse.client.window import Keyed, Pair, Window, drafts_among, known_keys
 from tallyhouse.config.profile import ProfileSource
 from tallyhouse.errors import Invalid
 from tallyhouse.model.audit import AuditEvent
@@ -36,6 +37,7 @@ from tallyhouse.model.notes import Meta
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.model.view import View
 from tallyhouse.transfers.blobs import Data
+from tallyhouse.transfers.store import Nodes
 from tallyhouse.wire.api import (
     AUDIT_EVENTS,
     Capacity,
@@ -72,6 +74,11 @@ class Client:
             self.close()
             raise
         self.cluster = client.cluster
+
+    @property
+    def _nodes(self) -> Nodes:
+        """For calls about the store. They follow the cluster's own."""
+        return self._client._connected.nodes
 
     def __enter__(self) -> Self:
         return self
@@ -142,6 +149,8 @@ class Client:
 
 
 class Job:
+    _on_closed: OnConflict | None = None  # see Window
+
     def __init__(self, job: aio_job.Job, loop: Background) -> None:
         self.name, self.id = job.name, job.id
         self._job, self._loop = job, loop
@@ -187,6 +196,8 @@ class Job:
         """One version's seal for each (key, input). It reads `inputs` lazily, on this thread."""
         inputs = keyed(inputs, key)
         taken = Window(window, ordered, on_conflict)
+        taken.drafts = drafts_among(inputs) if replace else set()
+        taken.on_closed = self._on_closed
         mapper = self._job._mapper(self._keys_of(inputs), taken, retry, replace, version, timeout, meta)
 
         def due() -> Iterator[Seal]:
@@ -229,7 +240,7 @@ class Job:
         inputs = keyed(inputs, key)
         queue, maps = self._job._enqueuer(retry, replace, version, on_conflict, meta), self._job._maps
         self._loop.run(maps.after_those_left())
-        with contextlib.closing(queue.steps(pairs_of(inputs), self._keys_of(inputs), maps.unsent)) as steps:
+        with contextlib.closing(queue.steps(inputs, self._keys_of(inputs), maps.unsent)) as steps:
             for step in steps:
                 self._loop.run(step)
         return queue.count
@@ -268,11 +279,14 @@ class Job:
 
     def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""
-        until, sealed_by = None if follow else self.info().sealed, ""
+        info = None if follow else self.info()
+        until, sealed_by = info.sealed if info else None, ""
         while records := self._loop.run(self._job._batch(after, sealed_by, until, timeout)):
             for record in records:
                 yield self._whole(record)
             after, sealed_by = records[-1].round, records[-1].cluster
+        if info:
+            warn_of_settled(info)
 
     def _whole(self, record: SealRecord, patient: bool = False) -> "Seal":
         """Only a result that is stored apart takes a trip to the loop."""
@@ -339,10 +353,18 @@ class Job:
 class Run(Job):
     """For one run of `tallyhouse submit`. The job knows which queued inputs only it was given."""
 
-    def __init__(self, job: Job, keys: list[str], before_waiting: Callable[[], None]) -> None:
-        """`keys` are some of its file's, which can be read again."""
+    def __init__(
+        self,
+        job: Job,
+        keys: list[str],
+        before_waiting: Callable[[], None],
+        minds_order: bool = False,
+        on_closed: OnConflict | None = None,
+    ) -> None:
+        """`keys` are some of its file's, which can be read again. For `minds_order`, see `Submit`."""
         super().__init__(copy(job._job), job._loop)
         self._job._owner, self.keys, self._on_wait = os.urandom(16), keys, before_waiting
+        self._job._minds_order, self._on_closed = minds_order, on_closed
 
     def _keys_of(self, inputs: Keyed) -> list[str]:
         return self.keys

@@ -42,6 +42,16 @@ def check_table(after: object, count: object) -> None:
             raise Invalid(f"{name} must be a whole number from {least}, not {number!r:.80}")
 
 
+def warn_of_settled(info: JobInfo) -> None:
+    """For a reader that has stopped at the job's last seal, and so lacks answers that others may have had."""
+    if early := info.settled - info.sealed:
+        log.warning(
+            "this leaves out %s of job %r that settled behind round %d, which has not. "
+            "Once it has, go on after round %d",
+            *(counted(early, "round"), info.name, info.sealed + 1, info.sealed),
+        )
+
+
 class TableReader:
     """One page is read at a time, while a thread makes rows of the last."""
 
@@ -77,6 +87,8 @@ class TableReader:
         if expired := after - start - kept:
             name, rounds = self._info.name, counted(expired, "expired round")
             log.warning("the table of job %r leaves out %s; start later to pass them", name, rounds)
+        if count is None or kept < count:
+            warn_of_settled(self._info)
         if load:
             await self._details.blobs.on_a_thread(partial(self._load, columns.values))
         table = await asyncio.to_thread(columns.table)

@@ -13,9 +13,9 @@ from typing import Any, NamedTuple, TypeVar
 
 from tallyhouse import limits, values
 from tallyhouse.client.items import Item, Key, OnConflict
-from tallyhouse.errors import Conflict, Invalid
+from tallyhouse.errors import Conflict, Invalid, JobClosed
 from tallyhouse.model.job import check_name, encode_input
-from tallyhouse.model.question import hashes_of_input
+from tallyhouse.model.question import hashes_in_order
 from tallyhouse.model.seal import SealRecord
 
 FIRST_SIZE = 16
@@ -52,7 +52,7 @@ def item_of(pair: Pair, place: int = 0) -> Item:
         cure = '; if each has its key, name that, as in key="id"' if isinstance(pair, Mapping) else ""
         raise Invalid(f"give a mapping or (key, input) pairs, not a {type(pair).__name__} alone{cure}")
     key, data = key_text(pair[0]), pair[1].data if type(pair[1]) is Encoded else encode_input(pair[1])
-    return Item(key, data, *hashes_of_input(data), place, pair[0])
+    return Item(key, data, *hashes_in_order(data), place, pair[0])
 
 
 def pairs_of(inputs: Keyed) -> Iterable[Pair]:
@@ -80,6 +80,18 @@ def known_keys(inputs: object) -> list[str]:
     return sample
 
 
+def drafts_among(inputs: object) -> set[int]:
+    """The places of those whose keys come again, if the inputs are all at hand."""
+    drafts, places = set[int](), dict[str, int]()
+    for place, pair in enumerate(inputs) if isinstance(inputs, list | tuple | deque) else ():
+        with contextlib.suppress(Invalid):
+            if isinstance(pair, tuple | list) and pair:
+                if (key := key_text(pair[0])) in places:
+                    drafts.add(places[key])
+                places[key] = place
+    return drafts
+
+
 class Window:
     """The items between the caller's iterator and its reader."""
 
@@ -89,6 +101,10 @@ class Window:
             raise Invalid(f"window must be from 1 to {limits.QUEUED_INPUTS:,}, not {size!r}")
         self._follows_fleet, self._is_ordered, self._on_conflict = size is None, ordered, on_conflict
         self._size = size or FIRST_SIZE
+        self.drafts = set[int]()  # see `drafts_among`
+        self.on_closed: OnConflict | None = (
+            None  # as `on_conflict`, for a key that a closed job has no round for
+        )
         self._items: dict[int, Item] = {}  # by place
         self._done: deque[Item] = deque()  # in a window that keeps no order
         self._taken = self._given = self._taken_bytes = self._given_bytes = 0  # the caller's
@@ -140,6 +156,7 @@ class Window:
 
     def add(self, pair: Pair) -> Item:
         item = self._items[self._taken] = item_of(pair, self._taken)
+        item.is_draft = item.place in self.drafts
         self._taken += 1
         self._taken_bytes += len(item.input)
         return item
@@ -194,9 +211,9 @@ class Window:
         error = item.outcome
         assert isinstance(error, Exception)
         self._raising.append(item)
-        if self._on_conflict and item.is_conflict:
-            assert isinstance(error, Conflict)
-            self._on_conflict(item.given_key, error)
+        tell = self.on_closed if isinstance(error, JobClosed) else self._on_conflict
+        if tell and isinstance(error, Conflict):
+            tell(item.given_key, error)
             self._raising.pop()
         elif self._is_ordered:
             raise error

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.msgpack import Ext
 
 from tallyhouse.blobs import EXT_BLOB, Stub
-from tallyhouse.values import DTYPES, EXT_ARRAY, EXT_BIG_INT, unpack_array
+from tallyhouse.values import DTYPES, EXT_ARRAY, EXT_BIG_INT, Order, unpack_array
 
 LONG = 4096  # characters or bytes
 _HASHED_TEXT, _HASHED_BYTES = 100, 101  # extensions that no value has
@@ -21,11 +21,12 @@ _HASHED_TEXT, _HASHED_BYTES = 100, 101  # extensions that no value has
 _unpack = msgspec.msgpack.Decoder(ext_hook=Ext).decode
 
 
-def hash_of_large(data: bytes | memoryview) -> bytes:
-    return hashlib.sha256(msgspec.msgpack.encode(_abridged(_unpack(data)), order="sorted")).digest()
+def hash_of_large(data: bytes | memoryview, order: Order = "sorted") -> bytes:
+    """With no `order`, that of the keys does count."""
+    return hashlib.sha256(msgspec.msgpack.encode(_abridged(_unpack(data), order), order=order)).digest()
 
 
-def _abridged(part: Any) -> Any:
+def _abridged(part: Any, order: Order) -> Any:
     match part:
         case str() if len(part) > LONG:
             return Ext(_HASHED_TEXT, hashlib.sha256(part.encode()).digest())
@@ -34,15 +35,15 @@ def _abridged(part: Any) -> Any:
         case float() if math.isnan(part):
             return math.nan
         case dict():
-            return {key: _abridged(item) for key, item in part.items()}
+            return {key: _abridged(item, order) for key, item in part.items()}
         case list():
-            return list(map(_abridged, part))
+            return [_abridged(item, order) for item in part]
         case Ext() if part.code == EXT_BLOB:
             return Ext(EXT_BLOB, Stub.parse(bytes(part.data)).content.payload())
         case Ext() if part.code != EXT_BIG_INT:
+            data = memoryview(part.data)
             return Ext(
-                part.code,
-                (_hash_of_array if part.code == EXT_ARRAY else hash_of_large)(memoryview(part.data)),
+                part.code, _hash_of_array(data) if part.code == EXT_ARRAY else hash_of_large(data, order)
             )
     return part
 

@@ -5,14 +5,19 @@ import math
 from collections.abc import Collection
 
 from msgspec.msgpack import encode
+from xxhash import xxh32_digest
 
 from tallyhouse import limits, values
+from tallyhouse.blobs import EXT_BLOB
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version, encode_input
 from tallyhouse.model.large_inputs import hash_of_large
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.model.source import hash_with_source
 
 HASH_BYTES = 16
+ORDER_BYTES = 4  # that follow in the hash of a key's input, if it may have a dict. No seal has them.
+# The first bytes of MessagePack's maps, arrays and extensions.
+_NESTING = frozenset([*range(0x80, 0xA0), *range(0xC7, 0xCA), *range(0xD4, 0xD9), *range(0xDC, 0xE0)])
 INPUT_SUMMARY = b"i"  # of a stored input, before the hash that it would have if it were not
 
 
@@ -41,6 +46,27 @@ def hashes_of_input(data: bytes) -> tuple[bytes, bytes]:
     return hash_of_input(plain), b"" if plain == raw else hash_of_input(raw)
 
 
+def hashes_in_order(data: bytes) -> tuple[bytes, bytes]:
+    """As `hashes_of_input`, but the first also tells the order of each dict's keys, which a handler sees."""
+    input_hash, raw_hash = hashes_of_input(data)
+    if data[0] not in _NESTING:
+        return input_hash, raw_hash
+    if len(data) > limits.INPUT_BYTES:
+        return input_hash + hash_of_large(data, order=None)[:ORDER_BYTES], raw_hash
+    form = values.with_nans_as(math.nan, data) if raw_hash else data
+    form = values.canonical(form, order=None) if EXT_BLOB in form else form  # for blobs' names
+    return input_hash + xxh32_digest(form), raw_hash
+
+
+def are_alike(input_hash: bytes, other: bytes) -> bool:
+    """Whether a handler could not tell the inputs apart. A hash from before format 10 is of any order."""
+    return input_hash == other or (len(input_hash) != len(other) and have_same_content(input_hash, other))
+
+
+def have_same_content(input_hash: bytes, other: bytes) -> bool:
+    return input_hash[:HASH_BYTES] == other[:HASH_BYTES]
+
+
 def key_of(input: object) -> str:
     """A key from an input's content: the one that `tallyhouse submit` gives a record without `--key`."""
     return key_of_encoded(encode_input(input))
@@ -52,11 +78,12 @@ def key_of_encoded(data: bytes) -> str:
 
 
 def question_of(input_hash: bytes, key: str | None, version: str | None) -> bytes:
-    return short_hash(input_hash, key, version)
+    return short_hash(input_hash[:HASH_BYTES], key, version)
 
 
 def questions_of(rounds: list[tuple[bytes, str | None, str | None]]) -> list[bytes]:
-    return [hashlib.sha256(data).digest()[:HASH_BYTES] for data in map(encode, rounds)]
+    parts = (encode((input_hash[:HASH_BYTES], key, version)) for input_hash, key, version in rounds)
+    return [hashlib.sha256(data).digest()[:HASH_BYTES] for data in parts]
 
 
 def has_judges(seal: SealRecord, version: str | None, needs: Collection[str] | None) -> bool:

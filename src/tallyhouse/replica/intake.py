@@ -23,6 +23,7 @@ from tallyhouse.errors import (
     Unavailable,
 )
 from tallyhouse.model.job import UNDECIDED
+from tallyhouse.model.question import HASH_BYTES, are_alike, have_same_content
 from tallyhouse.replica.following.asking import Asking
 from tallyhouse.replica.history import keys, questions, repeats
 from tallyhouse.replica.history.archive import Archive
@@ -229,6 +230,8 @@ class Intake:
             raise NotLeader("the shard's leader changed")
 
     async def _join(self, job: Job, calls: list[Submit]) -> list[Outcome]:
+        is_older = self._shard.machine.format < 10
+        calls = [_in_any_order(call) if is_older or call.key is None else call for call in calls]
         if not (job.following and calls):
             return await self._join_line(job, calls)
         await self._commit([None])
@@ -357,6 +360,8 @@ class Intake:
         command = CheckedSubmit(call, checked)
         if own := _own_round(call, found):
             return _repeated(call, own)
+        if call.minds_order and last and _has_only_other_orders(call, last):
+            call = replace(call, replace=True)
         if call.replace and self._turns.bars(call):
             return Stale("another call has a turn with the key")
         if last is None or (key := call.key) is None:
@@ -367,7 +372,7 @@ class Intake:
             best, rounds = await self._round_for(job, call, key, last, has_nans)
             if _is_overtaken(call, last) and best is not rounds[0]:
                 raise Stale("the key has had another round since the call was made")
-            if best is not None and call.only_finds:
+            if best is not None and (call.only_finds or call.is_draft):
                 call = replace(call, replace=False)  # it still shares a round that has yet to settle
             if best and best is rounds[0] and self._shard.machine.jobs.passes_over(job, best.round, call):
                 best = None
@@ -384,6 +389,9 @@ class Intake:
             self._leader().fleet.bad_inputs.note_asked_again(job.id, call.request)
         command.replaces = last.round
         command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
+        if call.is_draft and rounds and rounds[0].status != "expired":
+            command.earlier = tuple(dict([(rounds[0].round, rounds[0].input_hash), *command.earlier]).items())
+            command.behind = [] if call.withdraws else [asked.round for asked in rounds]
         command.outdone = last.request, last.input_hash
         return self._ask(job, command, refusals)
 
@@ -429,10 +437,10 @@ class Intake:
         """And the key's rounds. Earlier ones are read only if they could change the outcome."""
         input_hash = input_hash_of(call)
         read = partial(keys.all_rounds, self._shard.machine, self._archive, job, key, call=call)
-        if last.earlier and last.input_hash == input_hash and not call.replace:
+        if last.earlier and are_alike(last.input_hash, input_hash) and not call.replace:
             rounds = await read(replace(last, earlier=[]))
             best = questions.round_for(call, input_hash, await self._judges(job, call, [rounds]), rounds)
-            if best and best.has_grade and not questions.is_unbound(best):
+            if best and questions.is_whole(best) and not questions.is_unbound(best):
                 return best, rounds
         rounds = await read(last)
         if has_nans:
@@ -444,7 +452,7 @@ class Intake:
         if best.round > job.opened and self._leader().fleet.versions.may_hide(job, call.version):
             await self._await_return(job, lambda versions: versions.may_hide(job, call.version))
             raise look_again()  # a second round for a version that is served would pay twice
-        if not call.replace and not questions.is_current(input_hash, judges, rounds):
+        if not call.replace and not questions.is_current(best.input_hash, judges, rounds):
             raise another_input(call, questions.answer_of(judges, rounds).round)
         return None, rounds
 
@@ -547,6 +555,19 @@ def _is_free(job: Job, call: Insisting) -> bool:
     return job.spec.version is None and call.version == UNDECIDED
 
 
+def _in_any_order(call: Submit) -> Submit:
+    """As it must be if it has no key, or before format 10."""
+    return replace(call, input_hash=call.input_hash[:HASH_BYTES], minds_order=False, is_draft=False)
+
+
+def _has_only_other_orders(call: Submit, last: Asked) -> bool:
+    """Whether its key has had the input in another order, and no other input."""
+    known, own = [last.input_hash, *(input_hash for _, input_hash in last.earlier)], input_hash_of(call)
+    return all(have_same_content(each, own) for each in known) and not all(
+        are_alike(each, own) for each in known
+    )
+
+
 def _with_known_hash(call: Submit, last: Asked | None) -> Submit:
     """The one of its two by which its key knows the input."""
     known = [last.input_hash, *(input_hash for _, input_hash in last.earlier)] if last else []
@@ -565,7 +586,7 @@ def _was_short(call: Submit, rounds: list[Asked]) -> bool:
     """In an earlier run, for this input and version."""
     same = (each for each in rounds if call.version in (each.version, UNDECIDED))
     return not call.instead_of and any(
-        asked.status == "short" and asked.input_hash == input_hash_of(call) for asked in same
+        asked.status == "short" and are_alike(asked.input_hash, input_hash_of(call)) for asked in same
     )
 
 
@@ -603,7 +624,11 @@ def _own_round(call: Submit, found: dict[bytes, Asked]) -> Asked | None:
 
 
 def _repeated(call: Submit, last: Asked) -> Outcome:
-    return last.round if input_hash_of(call) == last.input_hash else another_input(call, last.round)
+    return (
+        last.round
+        if have_same_content(input_hash_of(call), last.input_hash)
+        else another_input(call, last.round)
+    )
 
 
 def _outcome(answer: Answer | None) -> Outcome:

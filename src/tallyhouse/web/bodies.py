@@ -19,7 +19,7 @@ from tallyhouse import limits, values
 from tallyhouse.config.files import decode_text
 from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.model.job import encode_input
-from tallyhouse.model.question import hashes_of_input
+from tallyhouse.model.question import hashes_in_order
 from tallyhouse.web.batch_shapes import NewBatch
 from tallyhouse.web.shapes import NewRound
 
@@ -49,7 +49,7 @@ def parse(data: bytearray, shape: type) -> Any:
     for part, value in zip(parts, inputs, strict=True):
         part.input = None if value is UNSET else encode_input(value)
         if isinstance(part, NewRound):
-            part.input = part.input, *hashes_of_input(part.input)
+            part.input = part.input, *hashes_in_order(part.input)
     return body
 
 

@@ -14,12 +14,12 @@ from tallyhouse import limits
 from tallyhouse.consensus.service import MemberStatus
 from tallyhouse.errors import TallyhouseError, by_name
 from tallyhouse.formats.numbers import UNKNOWN_FORMATS, Formats, Release
-from tallyhouse.formats.older import KeysOf
+from tallyhouse.formats.older import KeysOf, Since
 from tallyhouse.histograms import Durations
 from tallyhouse.model.audit import Author
 from tallyhouse.model.job import UNDECIDED, JobInfo, JobSpec
 from tallyhouse.model.notes import meta_bytes
-from tallyhouse.model.question import HASH_BYTES
+from tallyhouse.model.question import HASH_BYTES, ORDER_BYTES
 from tallyhouse.model.seal import SealRecord, SourceRound
 from tallyhouse.model.seal_totals import SealTotals
 from tallyhouse.model.teams import Viewer
@@ -63,6 +63,9 @@ class Insisting(JobCall, kw_only=True):
     is_chosen: bool = False  # for a run that named none, so a grade of an unknown version will do too
 
 
+InputHash = Annotated[bytes, Meta(max_length=HASH_BYTES + ORDER_BYTES)]
+
+
 class Submit(Insisting, kw_only=True, omit_defaults=True, gc=False):
     """int: the round's number. A key that has a round for the same question gives that round.
 
@@ -78,7 +81,7 @@ class Submit(Insisting, kw_only=True, omit_defaults=True, gc=False):
     only_finds: bool = False  # NotFound instead of a new round
     replace: bool = False  # ask again instead of a Conflict
     needs_workers: bool = False  # Overloaded instead of a new round, while too few are live for the floor
-    input_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # if not given, every replica computes it
+    input_hash: InputHash = b""  # if not given, every replica computes it
     raw_hash: Annotated[bytes, Meta(max_length=HASH_BYTES)] = b""  # see model.question.hashes_of_input
     seen: int | None = None  # from ReadCount. Stale if its key has been changed since.
     seen_round: int | None = None  # with `seen`, the state that an HTTP request names: see stamps.py
@@ -93,6 +96,8 @@ class Submit(Insisting, kw_only=True, omit_defaults=True, gc=False):
     source: SourceRound | None = (
         None  # only a leader gives it, with the seal that it adds to a follower's input
     )
+    minds_order: Annotated[bool, Since(10)] = False  # another order of its dicts' keys needs no `replace`
+    is_draft: Annotated[bool, Since(10)] = False  # with `replace`: its run has a later input for the key
 
     @property
     def shared_bytes(self) -> int:

@@ -113,6 +113,7 @@ class Asking:
         if not rounds or not judges.were_asked(best := questions.answer_of(judges, rounds)):
             return None
         may_ask = best.round == call.instead_of or (best.is_thin and call.retry == "thin")
+        may_ask |= best.was_cut and bool(call.retry)
         return best.round if best.status in ("complete", "partial") and not may_ask else None
 
     async def _with_source(self, job: Job, call: Submit, found: dict[str, Found], size: int) -> Submit | int:

@@ -6,11 +6,11 @@ starts no round, so a second record then puts them in their new order. The state
 that are in memory, which is why the leader looks before it logs.
 """
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tallyhouse import values
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, share_of
-from tallyhouse.model.question import is_of_unknown_version, question_in_format_1, short_hash
+from tallyhouse.model.question import are_alike, is_of_unknown_version, question_in_format_1, short_hash
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.replica.history import unspooling
 from tallyhouse.replica.history.archive import Archive
@@ -22,6 +22,21 @@ from tallyhouse.rounds.replicated.spooling.blocks import with_terms
 from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
+
+
+class _Weighed(Asked, array_like=True):
+    """With what only its seal can tell. It is never stored."""
+
+    fresh_count: int = 0
+    is_cut: bool = False
+
+    @property
+    def was_cut(self) -> bool:
+        return self.is_cut
+
+    @property
+    def fresh(self) -> int:
+        return self.fresh_count
 
 
 async def latest(machine: Machine, archive: Archive, job: Job, labels: list[bytes]) -> dict[bytes, Asked]:
@@ -57,6 +72,9 @@ async def all_rounds(
     is_described = last.needs is not None and (last.version != ANY_VERSION or job.spec.version == ANY_VERSION)
     if call and call.retry == "thin" and _has_waves(job) and last.status in ("complete", "partial"):
         is_described &= last.is_thin  # or else only its seal can tell
+    may_be_cut = last.status == "partial" and bool(call and call.retry)
+    if may_be_cut or (last.is_thin and last.has_grade and last.earlier):  # its seal must be weighed
+        is_described = False
     if is_described and not is_expired and not last.earlier:
         return [last]
     if is_expired or is_described:
@@ -131,7 +149,8 @@ def _unsealed(machine: Machine, job: Job, number: int, spooled: dict[int, Queued
 
 def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) -> list[Asked]:
     """It is empty if the seal's version cannot be told."""
-    asked = records.asked_by(seal, input_hash, job.spec)
+    asked = _Weighed(*astuple(records.asked_by(seal, input_hash, job.spec)))
+    asked.fresh_count, asked.is_cut = seal.fresh, records.was_cut(seal, job.spec)
     if _has_waves(job) and not seal.most_seats and seal.closed_by != "decided" and seal.fresh < seal.fanout:
         asked.is_thin |= seal.fresh < share_of(job.spec.quorum, job.spec.fanout)
     if asked.needs is None:
@@ -145,7 +164,7 @@ def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) 
 
 def _setting_of(job: Job, seal: SealRecord, asked: Asked, call: Submit | None) -> set[str | None]:
     """A seal of format 1 has the job's `version` only in a hash, together with the input."""
-    if call is None or input_hash_of(call) != asked.input_hash:
+    if call is None or not are_alike(input_hash_of(call), asked.input_hash):
         return {job.first_spec.version}
     data = values.canonical(call.input)
     settings = {job.first_spec.version, job.spec.version}

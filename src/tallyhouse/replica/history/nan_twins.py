@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tallyhouse import limits, values
-from tallyhouse.model.question import short_hash
+from tallyhouse.model.question import have_same_content, short_hash
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.records import Asked
@@ -24,7 +24,7 @@ MOST_BYTES = 64 * limits.MIB
 
 async def with_twins_alike(archive: Archive, call: Submit, rounds: list[Asked]) -> list[Asked]:
     """The key's rounds, in which those of the input's twins have the call's own hash."""
-    if not rounds or any(asked.input_hash == call.input_hash for asked in rounds):
+    if not rounds or any(have_same_content(asked.input_hash, call.input_hash) for asked in rounds):
         return rounds
     bodies = await archive.get([records.seal_key(call.job, asked.round) for asked in rounds])
     seals = map(records.seal_decoder.decode, filter(None, bodies))

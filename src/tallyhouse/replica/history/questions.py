@@ -4,16 +4,19 @@ A **question** is an input together with its **judges**: the handler's version a
 answers only its own question, and a question that has a grade is not asked again.
 
 Among the rounds by a caller's judges, the first has the key's **current input**. Only `replace` changes that,
-and the key's seal is that input's. Every list of rounds here is in the order of `keys.all_rounds`.
+and the key's seal is that of that input's fullest round. Every list of rounds here is in the order of
+`keys.all_rounds`.
 """
 
 from collections import Counter
 from collections.abc import Collection, Iterable
+from operator import attrgetter
 from typing import NamedTuple
 
 from tallyhouse import limits
 from tallyhouse.errors import Conflict, JobClosed, NotFound, TallyhouseError
 from tallyhouse.model.job import ANY_VERSION, UNDECIDED, describe_version
+from tallyhouse.model.question import are_alike, have_same_content
 from tallyhouse.rounds.replicated.jobs import another_input, input_hash_of
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.state import FrozenEarlier, Job
@@ -75,18 +78,31 @@ def check_judges(job: Job, call: Insisting) -> None:
 def round_for(call: Submit, input_hash: bytes, judges: Judges, rounds: list[Asked]) -> Asked | None:
     """The round that answers the call, or None if it needs a new one."""
     kept = [asked for asked in rounds if judges.were_asked(asked) and asked.status != "expired"]
+    input_hash = input_hash if call.replace else in_known_order(input_hash, kept)
     may_ask = call.replace or not kept or is_current(input_hash, judges, rounds)
-    same = [asked for asked in kept if asked.input_hash == input_hash and (may_ask or asked.has_grade)]
+    same = [asked for asked in _asking(input_hash, kept) if may_ask or asked.has_grade]
     if not same:
         if not may_ask:
             raise another_input(call, kept[0].round)
         return None
     sure = [asked for asked in same if asked.has_grade and not is_unbound(asked)]
-    best = sure[0] if sure and call.version != UNDECIDED else _best_of(same)
-    if best.status == "unsealed" or not may_ask:
+    same = sure if sure and call.version != UNDECIDED else same
+    if (best := _best_of(same)).status == "unsealed" or not may_ask:
         return best
-    is_wanting = (best.status == "short" and bool(call.retry)) or (best.is_thin and call.retry == "thin")
-    return None if is_wanting or best.round == call.instead_of else best
+    grades = _grades_of(same)
+    is_unused = all(asked.was_cut and not call.withdraws for asked in grades)  # as a short one is
+    is_wanting = (is_unused and bool(call.retry)) or (best.is_thin and call.retry == "thin")
+    return None if is_wanting or (grades or same)[0].round == call.instead_of else best
+
+
+def in_known_order(input_hash: bytes, rounds: list[Asked]) -> bytes:
+    """For a call with no `replace`, to which any order of a dict's keys is the same input."""
+    hashes = (asked.input_hash for asked in _asking(input_hash, rounds) + rounds)
+    return next((each for each in hashes if have_same_content(each, input_hash)), input_hash)
+
+
+def _asking(input_hash: bytes, rounds: list[Asked]) -> list[Asked]:
+    return [asked for asked in rounds if are_alike(asked.input_hash, input_hash)]
 
 
 def kind_of_repeat(call: Submit, last: Asked) -> tuple[object, ...] | None:
@@ -97,16 +113,17 @@ def kind_of_repeat(call: Submit, last: Asked) -> tuple[object, ...] | None:
     """
     if call.resent or call.replace or call.instead_of or call.raw_hash or call.retry == "thin":
         return None
-    is_whole = last.status == "complete" and last.needs is not None and last.version != ANY_VERSION
-    if not is_whole or last.earlier:
+    is_known = last.status == "complete" and last.needs is not None and last.version != ANY_VERSION
+    if not is_known or last.earlier:
         return None
-    if call.input_hash != last.input_hash or call.request == last.request:
+    if not (call.input_hash and are_alike(call.input_hash, last.input_hash)) or call.request == last.request:
         return None
     return last.version, last.needs, call.version, call.needs, call.is_chosen
 
 
 def is_current(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
-    return next((asked.input_hash for asked in rounds if judges.were_asked(asked)), None) == input_hash
+    first = next(filter(judges.were_asked, rounds), None)
+    return first is not None and are_alike(first.input_hash, input_hash)
 
 
 def is_foremost(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
@@ -117,7 +134,7 @@ def is_foremost(input_hash: bytes, judges: Judges, rounds: list[Asked]) -> bool:
 def answer_of(judges: Judges, rounds: list[Asked]) -> Asked:
     """The round whose seal is the key's. If these judges were given no input, it is the key's first round."""
     theirs = [asked for asked in rounds if judges.were_asked(asked)] or rounds[:1]
-    return _best_of([asked for asked in theirs if asked.input_hash == theirs[0].input_hash])
+    return _best_of(_asking(theirs[0].input_hash, theirs))
 
 
 def is_outdated(judges: Judges, answer: Asked) -> bool:
@@ -147,8 +164,20 @@ def has_one_answer(job: Job, rounds: list[Asked]) -> bool:
 
 
 def _best_of(rounds: list[Asked]) -> Asked:
-    """The first, but a short round does not hide a grade."""
-    return next((asked for asked in rounds if asked.has_grade), rounds[0])
+    """Of one input's: the first, but a short round hides no grade, nor a thin one a fuller by its version."""
+    grades = _grades_of(rounds)
+    return next(filter(is_whole, grades), None) or max(grades, key=attrgetter("fresh"), default=rounds[0])
+
+
+def _grades_of(rounds: list[Asked]) -> list[Asked]:
+    """Those by the first version that has any."""
+    grades = [asked for asked in rounds if asked.has_grade]
+    return [asked for asked in grades if asked.version == grades[0].version]
+
+
+def is_whole(asked: Asked) -> bool:
+    """Whether it has a grade that no other round could better, or may yet."""
+    return asked.has_grade and not (asked.is_thin or asked.was_cut)
 
 
 def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> FrozenEarlier:
@@ -161,6 +190,8 @@ def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> F
     unsealed = [asked for asked in rounds if asked.status == "unsealed"]
     sealed = [asked for asked in rounds if asked.status != "unsealed"]
     forgotten = unsealed[most:-most] + [asked for asked in sealed if asked.has_grade][most:]
+    if forgotten and sealed and (fullest := _best_of(_asking(sealed[0].input_hash, sealed))) in forgotten:
+        forgotten.remove(fullest)
     grades = [asked for asked in rounds if asked.has_grade and asked not in forgotten]
     firsts = {(asked.version, asked.needs): asked for asked in reversed(sealed)}.values()
     shorts = [
@@ -169,7 +200,7 @@ def worth_remembering(rounds: list[Asked], version: str | None = UNDECIDED) -> F
         if asked.status == "short"
         and (
             version not in (asked.version, UNDECIDED)
-            or any(grade.input_hash != asked.input_hash for grade in grades)
+            or any(not are_alike(grade.input_hash, asked.input_hash) for grade in grades)
         )
     ]
     return tuple([(asked.round, asked.input_hash) for asked in grades + shorts[: limits.EARLIER_ROUNDS]])
@@ -211,7 +242,7 @@ def check_not_closed_on_another(job: Job, call: Submit, rounds: list[Asked]) -> 
     is_unnamed_run = call.is_backlog and not names_version(call) and job.spec.version is None
     if job.takes_inputs or call.only_finds or not is_unnamed_run:
         return
-    if others := graders_of(job, [each for each in rounds if each.input_hash == input_hash_of(call)]):
+    if others := graders_of(job, _asking(input_hash_of(call), rounds)):
         raise JobClosed(
             f"job {job.name!r} is closed, and {describe_version(others[0])} graded key {call.key!r}. "
             "A call keeps to one version, so name that one"

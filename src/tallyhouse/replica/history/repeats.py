@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import Conflict
 from tallyhouse.model.job import UNDECIDED, JobSpec
+from tallyhouse.model.question import are_alike
 from tallyhouse.replica.history import keys, unspooling
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated.machine import Machine
@@ -106,9 +107,11 @@ def _among(
     for asked in [after for before, after in zip(rounds, left, strict=True) if after != before]:
         theirs = [each for each in left if each.needs == needs and asked.version in (each.version, UNDECIDED)]
         rest = [each for each in theirs if each is not asked]
-        if any(each.has_grade and each.input_hash == asked.input_hash for each in rest):
+        if any(each.has_grade and are_alike(each.input_hash, asked.input_hash) for each in rest):
             left.remove(asked)
-            must_stay = rest[0].input_hash != theirs[0].input_hash or len(rounds) > limits.EARLIER_ROUNDS
+            must_stay = (
+                not are_alike(rest[0].input_hash, theirs[0].input_hash) or len(rounds) > limits.EARLIER_ROUNDS
+            )
             found.append(Repeat(key, asked.round, [each.round for each in left], must_stay))
     return found
 

@@ -1,12 +1,14 @@
 """What a shard's log holds. The leader has already judged everything, so replicas only record."""
 
 import sys
+from typing import Annotated
 
 from msgspec import Struct, ValidationError
 from msgspec.msgpack import decode
 
 from tallyhouse.errors import Invalid
 from tallyhouse.formats.numbers import SHARD_FORMAT, check_format
+from tallyhouse.formats.older import Since
 from tallyhouse.formats.strict import decode_stored
 from tallyhouse.model.explaining.timeline import Stall
 from tallyhouse.model.job import ANY_VERSION
@@ -49,6 +51,7 @@ class CheckedSubmit(Struct, tag=True):
     outdone: tuple[bytes, bytes] | None = None  # the request and the input's hash of `replaces`
     searched: int = 0  # the job's last round, when its spool was searched for the key
     may_spool: bool = False  # the disk has room for it, should memory have none
+    behind: Annotated[list[int], Since(10)] = []  # the key's rounds in order, for a draft to follow
 
 
 class NewKeys(Struct, tag=True):

@@ -15,7 +15,7 @@ from tallyhouse.consensus.service import AstrayError
 from tallyhouse.errors import Conflict, Invalid, JobClosed, Overloaded, Stale, Unavailable
 from tallyhouse.model.job import DAY, UNDECIDED, JobSpec, check_name
 from tallyhouse.model.notes import checked_meta
-from tallyhouse.model.question import hash_of_input, short_hash
+from tallyhouse.model.question import hash_of_input, have_same_content, short_hash
 from tallyhouse.model.source import own_input
 from tallyhouse.model.teams import listed_name
 from tallyhouse.rounds.replicated import feeds, records
@@ -92,8 +92,8 @@ class Jobs(JobTable):
         input_hash = short_hash(call.input) if self.format == 1 else input_hash_of(call)
         known_round, known_hash = job.labels.get(label, (0, b""))
         is_overtaken = known_round > command.replaces
-        if is_overtaken and call.version == UNDECIDED and not call.replace:
-            if input_hash != known_hash:
+        if is_overtaken and call.version == UNDECIDED and not (call.replace or call.minds_order):
+            if not have_same_content(input_hash, known_hash):
                 raise another_input(call, known_round)
             if known_round > job.opened:
                 spools.share(job, known_round, call)
@@ -132,6 +132,8 @@ class Jobs(JobTable):
         pins.pin(job, call.input, last + 1)
         if self.format > 3 and command.replaces:
             job.stamps.stamp(label, call.request)
+        if command.behind:
+            self.store(records.order_key(job.id, label), encode([*command.behind, last + 1]), math.inf)
         if command.outdone:
             self.remember(job, *command.outdone, command.replaces, clock)
         return last + 1

@@ -34,7 +34,7 @@ class Asked(Struct, array_like=True):
     """A label's latest round. That of a request id has only the first two fields.
 
     So has any of format 1, and one of format 2 ends at `status`. With no `needs`, read the round's seal.
-    One of format 3 lacks `expires`.
+    One of format 3 lacks `expires`. Since format 10, one that was cut has no `needs`.
     """
 
     round: int
@@ -51,6 +51,24 @@ class Asked(Struct, array_like=True):
     def has_grade(self) -> bool:
         """Or may yet get one."""
         return self.status not in ("short", "expired")
+
+    @property
+    def was_cut(self) -> bool:
+        """These two are known only once its seal has been read: see replica/history/keys.py."""
+        return False
+
+    @property
+    def fresh(self) -> int:
+        return 0
+
+
+def was_cut(seal: SealRecord, spec: JobSpec) -> bool:
+    """Whether it has a grade, but a cancel took its quorum, or ballots or waves that it was waiting for."""
+    if seal.closed_by != "cancelled" or seal.status == "short":
+        return False
+    return (
+        seal.status == "partial" or bool(seal.owed and spec.aggregate.votes) or seal.most_seats > seal.fanout
+    )
 
 
 def asked_by(seal: SealRecord, input_hash: bytes, spec: JobSpec) -> Asked:

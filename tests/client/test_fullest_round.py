@@ -1,0 +1,48 @@
+"""A key keeps its fullest round, and one that a cancel has cut does not use it up."""
+
+import asyncio
+
+import pytest
+
+import tallyhouse as th
+from tests.client.test_questions import gives, panel, release  # noqa: F401
+from tests.worker.hosts import eventually
+
+pytestmark = pytest.mark.slow
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(("quorum", "status"), [(1, "partial"), (0.6, "complete")])
+def test_a_vote_that_a_cancel_cut_is_asked_again(crew, quorum, status):
+    async def judge(task, _):
+        await asyncio.sleep(150 if task.seat > 2 and task.round == 1 else 0)
+        return "pass" if task.seat < 2 else "fail"
+
+    crew.hire(judge, 5)
+    job = crew.job(th.Vote(), fanout=5, quorum=quorum, deadline=200)
+    first = job.submit(0, key="k")
+    eventually(lambda: len(crew.outcomes) == 3, 30)
+    job.cancel(running=True)
+    assert (first.result(30).status, first.result().value.winner) == (status, "pass")
+    assert job.submit(0, key="k").round == job.seal(key="k").round == 1
+    for _ in range(2):
+        assert [(seal.round, seal.value.winner) for seal in job.map({"k": 0})] == [(2, "fail")]
+    assert job.seal(key="k").round == 2
+
+
+def test_a_thinner_round_does_not_take_the_place_of_a_fuller_one(crew, release):
+    judges = {1: 4, 2: 3, 3: 3, 4: 5}  # that answer, by round
+
+    def grade(task):
+        if task.seat >= judges[task.round]:
+            raise th.Abstain("not this time")
+        return 1
+
+    release("r1", grade, count=5)
+    job = panel(crew, fanout=5, quorum=1, deadline=60)
+    assert job.submit(0, key="k").result(30).fresh == 4
+    assert job.submit(0, key="k", retry="thin").result(30).fresh == 3
+    assert job.seal(key="k").round == job.submit(0, key="k").round == 1
+    for number, submitted in (1, 3), (4, 4), (4, 4):
+        assert [seal.round for seal in job.map({"k": 0}, retry="thin")] == [number]
+        assert (job.seal(key="k").round, job.info().submitted) == (number, submitted)
