@@ -179,12 +179,16 @@ def test_pause_update_resume_close_and_delete(client, crew):
     assert queued.result(timeout=10).value == 3 and job.spec.fanout == 3
     job.pause()
     dropped = job.submit(2)
+    with pytest.raises(th.Conflict, match="paused with 1 input queued"):
+        job.close()
+    job.cancel()
     job.close()
-    for refused in (dropped.result, lambda: job.submit(3), job.resume):
+    assert dropped.result(timeout=10).cancelled
+    for refused in (lambda: job.submit(3), job.resume):
         with pytest.raises(th.JobClosed):
             refused()
     assert job.seal(1, timeout=0).value == 3
-    assert [(info.state, info.sealed) for info in client.jobs() if info.name == job.name] == [("closed", 1)]
+    assert [(info.state, info.sealed) for info in client.jobs() if info.name == job.name] == [("closed", 2)]
     job.delete()
     assert job.name not in [info.name for info in client.jobs()]
     anew = client.job(job.name, **crew.definition(th.Sum(), fanout=3))

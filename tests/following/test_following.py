@@ -262,8 +262,9 @@ def test_a_closed_follower_ends_if_its_source_drops_its_queue(stages):
     second = stages.job(head)
     head.enqueue(inputs(5))
     second.close()
+    head.cancel()
     head.close()
-    assert list(second.seals(timeout=WAIT_S)) == []
+    assert [seal.status for seal in second.seals(timeout=WAIT_S)] == ["short"] * 5
 
 
 def test_a_follower_waits_for_workers_and_keeps_to_its_budget(stages, client):

@@ -90,6 +90,7 @@ def test_a_stage_that_missed_a_keys_newer_round_gives_no_older_one(story, job, m
     if misses_by == "cancel":
         change(story, job, cancel=["k"], state="running")
     elif misses_by == "dropped queue":
+        change(story, job, cancel=True)
         change(story, job, state="closed")
     story.world.clock.run(1)
     assert [answer(story, each, "k") for each in (job, THIRD)] == [None, None]

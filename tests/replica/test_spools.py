@@ -193,7 +193,10 @@ def test_a_spool_leaves_room_on_the_disk_for_its_seals():
 def test_ending_a_paused_job_drops_its_spool(state):
     with paused_story() as story:
         queue(story, 20)
-        assert change(story, state=state).submitted == 0
+        if state == "closed":
+            change(story, cancel=True)
+        assert change(story, state=state).submitted == (20 if state == "closed" else 0)
+        story.world.clock.run(3)
         assert_no_input_is_left(story)
 
 

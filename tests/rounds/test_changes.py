@@ -49,7 +49,7 @@ def test_a_deep_backlog_costs_only_what_moves_in_it(monkeypatch):
     apply(machine, ChangeJob(job=1, client=b"c", serial=1, cancel=["k1000", "k5000"]))
     assert 0 < mirror.follow(machine) < 5000
     apply(machine, ChangeJob(job=1, client=b"c", serial=2, state="paused"))
-    apply(machine, ChangeJob(job=1, client=b"c", serial=3, state="closed"))
+    apply(machine, ChangeJob(job=1, client=b"c", serial=3, state="deleted"))
     assert not job.has_queued and mirror.follow(machine) < 500
 
 

@@ -42,6 +42,7 @@ def with_queued_replacement():
 
 def test_a_close_that_drops_a_replacement_leaves_the_key_its_open_round():
     bench = with_queued_replacement()
+    bench.change(cancel=True)
     bench.change(state="closed")
     machine = bench.follower.machine
     assert asyncio.run(keys.latest(machine, None, machine.jobs[1], [LABEL]))[LABEL].round == 1

@@ -8,7 +8,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tallyhouse.rounds.replicated import records, snapshot
-from tallyhouse.rounds.replicated.entry import decode_entry
+from tallyhouse.rounds.replicated.entry import FORMAT, decode_entry
 from tallyhouse.rounds.replicated.keeping import stretches
 from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
@@ -97,7 +97,10 @@ def test_for_rounds_that_opened_before_jobs_knew_their_latest_deadline():
     bench.run(0.5)
     assert bench.send(2, [0]) == [2]
     [seal] = [each for each in bench.follower.machine.records if records.is_seal(each.key)]
-    assert seal.expires > 300 + KEEP_S
+    assert Retention(bench.follower.machine).expiry(seal) == math.inf
+    bench.run(20)
+    assert bench.send(1, [0]) == [1]
+    assert Retention(bench.follower.machine).expiry(seal) > bench.now + KEEP_S
 
 
 def test_a_shelved_input_is_kept_while_its_round_is_open_and_no_longer():
@@ -112,7 +115,7 @@ def test_a_job_that_is_always_late_has_few_stretches_and_they_cover_every_round(
     job = Bench(keep=1000).shard.machine.jobs[1]
     for number in range(1, 200):
         job.opened = number
-        stretches.note_sealing(job, None, 0.7 * number)
+        stretches.note_sealing(job, None, 0.7 * number, FORMAT)
         job.settle(number)
     assert len(job.stretches) <= stretches.MOST_STRETCHES
     assert all(0 <= job.needs_until(number) - 0.7 * number - 1000 < 30 for number in range(1, 200))

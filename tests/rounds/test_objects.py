@@ -13,10 +13,14 @@ from tallyhouse.errors import Expired, NotFound, Overloaded, Unavailable
 from tallyhouse.model.outcome import Code
 from tallyhouse.replica.history.objects import Objects
 from tallyhouse.rounds.replicated import records, snapshot
-from tallyhouse.rounds.replicated.entry import Entry, NewKeys
+from tallyhouse.rounds.replicated.entry import FORMAT, Entry, NewKeys
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.objects import leases, pins
 from tallyhouse.rounds.replicated.parts.held import Hold, Lease, Pause, Release, Sweep, held_decoder
+from tallyhouse.rounds.replicated.rewind import put_back, rewound
+from tallyhouse.wire.calls import ChangeJob
 from tallyhouse.wire.history import one_by_one
+from tallyhouse.wire.mesh import round_key
 from tallyhouse.wire.objects import MARK, Content, Reference, id_in, named_by, references_in
 from tallyhouse.wire.pins import NameObjects
 from tallyhouse.wire.worker import ERROR
@@ -229,3 +233,15 @@ def test_nothing_is_swept_while_any_backup_runs():
     machine = snapshot.restore(bytes(snapshot.capture(bench.machine)()))
     answers = (machine.apply(Entry(10, bench.now + s, commands=[Sweep(1, [bytes(16)], 0)])) for s in (50, 60))
     assert [type(answer) for (answer,) in answers] == [Unavailable, int]
+
+
+def test_rounds_that_a_restore_put_back_keep_a_standing_input_that_is_replaced():
+    bench = Storing(every=100, keep=1)
+    reference = bench.upload()
+    bench.change(input=values.encode(blob_of(reference)), start_in=0)
+    bench.run(0.5)
+    restored = Machine()
+    restored.clock, restored.jobs[1] = bench.now, rewound(bench.machine, bench.job)
+    put_back(job := restored.jobs[1], {round_key(1, 1): job.input})
+    restored.apply(Entry(FORMAT, bench.now, commands=[ChangeJob(job=1, input=values.encode(0))]))
+    assert job.to_reopen == 1 and not leases.releasable(restored, job, job.objects, 2 * DAY)

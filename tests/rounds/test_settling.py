@@ -14,6 +14,7 @@ from tallyhouse.replica.history import keys
 from tallyhouse.replica.history.reads import ready_rounds
 from tallyhouse.rounds.replicated import records, snapshot
 from tallyhouse.rounds.replicated.entry import Reuse
+from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.rewind import as_restored, put_back, rewound
 from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.cursor import Cursor
@@ -88,7 +89,10 @@ def test_a_settled_seal_is_kept_until_a_reader_in_order_can_have_had_it():
     bench, _ = with_rounds(2, keep=1)
     bench.send(2, ALL)
     [stored] = [each for each in bench.follower.machine.records if each.key == records.seal_key(1, 2)]
-    assert stored.expires >= 61
+    bench.run(30)
+    assert not Retention(bench.follower.machine).has_expired(stored, 1000)
+    bench.send(1, ALL)
+    assert Retention(bench.follower.machine).expiry(stored) >= bench.now + 1
 
 
 def test_a_keys_earlier_round_that_settles_last_does_not_hide_its_later_one():

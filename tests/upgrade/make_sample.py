@@ -21,6 +21,7 @@ import tarfile
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -159,7 +160,11 @@ def reach_limits(client):
     bulky.update(fanout=1000)
     refused(th.TooLarge, bulky, large)
     assert bulky.info().sealed == 0 and bulky.info().submitted == 71
-    bulky.close()
+    with suppress(th.Conflict):  # from 0.9.0 a close drops no queue
+        bulky.close()
+    if bulky.info().state != "closed":
+        bulky.cancel()
+        bulky.close()
     refused(th.JobClosed, bulky, 1)
     bulky.seal(4, timeout=20)
 

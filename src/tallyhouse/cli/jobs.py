@@ -116,7 +116,7 @@ def _add_action(action: str, text: str) -> None:
 
 _add_action("pause", "Open no more rounds until `job resume`.")
 _add_action("resume", "Let a paused job open rounds again.")
-_add_action("close", "End a job for good, once its inputs have run. To drop queued ones, pause it first.")
+_add_action("close", "End a job for good, once its inputs have run. To drop queued ones, cancel them first.")
 
 
 @job.command()

@@ -443,7 +443,7 @@ class Job:
         return (await self._caller.trim(plan, self._in_time())).trimmed
 
     async def close(self) -> None:
-        """Take no more inputs. Queued ones still run, unless the job is paused, and seals stay readable."""
+        """Take no more inputs. Queued ones still run, so a paused job that has some raises `Conflict`."""
         await self._maps.after_those_left()
         await self._change(state="closed")
 

@@ -40,7 +40,8 @@ async def _collect_from(
         job = await client.job(name)
         history.skipped = (await job.info()).skipped
         async for seal in job.seals(timeout=PATIENCE_S):
-            seals.append(seal.record)
+            if not seal.cancelled:  # at the close. Any earlier one would show as a gap.
+                seals.append(seal.record)
         small = [seal.round for seal in seals if seal.fanout <= SMALL_SEATS]
         for number, detail in zip(small, await job.details(small, values=False), strict=True):
             if detail:

@@ -101,16 +101,25 @@ class JobRun:
         await clock.until(self._job.closes)
         self.history.closing = True
         with self.noting_errors():
-            if self._kind.every_s:  # or it would go on to run the inputs that its skipped starts left queued
+            if self._kind.every_s:
                 await handle.pause()
+            while not await self._try_closing(handle):
+                await handle.cancel()  # the inputs that its skipped starts left queued
+
+    async def _try_closing(self, handle: aio.Job) -> bool:
+        try:
             await handle.close()
+        except Conflict:
+            return False
+        return True
 
     async def read(self, handle: aio.Job, reader: int, clock: Clock) -> None:
         """Follow the job to its end. A closed loop's first reader also starts its rounds."""
         with self.noting_errors():
             if self._kind.every_s or reader:
                 async for seal in handle.seals():
-                    self._hold(reader, seal, clock.now())
+                    if not seal.cancelled:
+                        self._hold(reader, seal, clock.now())
                 return
             await clock.until(self._job.first)
             while (now := clock.now()) < self._job.closes:

@@ -151,6 +151,7 @@ class ShardApp(App):
             peers,
             lambda: shard.clock.trusted(shard.machine.clock, monotonic()),
         )
+        self.archive.sweep_clock, self._current_at = self._sweep_clock, 0.0
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_corrupt
         shard.anchor, shard.recent, self.archive.keeping = self._anchor, RecentSeals(), shard.keeping
         self._confirmer = Confirmer(replica, shard, peers)
@@ -564,6 +565,13 @@ class ShardApp(App):
         self._surroundings.nodes = sum(not node.leaving for node in view.nodes.values())
         self._surroundings.members, self._surroundings.groups = view.nodes, view.groups
         self._surroundings.place = group - 1, max(group, len(self.replica.mesh.view.groups) - 1)
+
+    def _sweep_clock(self) -> float:
+        """The last time at which it had the whole log, since an entry that it lacks may raise a `keep`."""
+        status, clock = self.replica.host.status(), self.archive.clock()
+        if not status.waiting:
+            self._current_at = max(self._current_at, clock - status.contact_age)
+        return min(clock, max(self._current_at, self.service.machine.clock))
 
     def _send_clock(self, leader: Leader) -> None:
         now, surroundings = self.service.clock.read(monotonic()), self._surroundings

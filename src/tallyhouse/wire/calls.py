@@ -199,7 +199,7 @@ def follows(request: bytes, other: bytes) -> bool:
 
 
 class ChangeJob(JobCall, kw_only=True):
-    """JobInfo. Closing drops a paused job's queue. Deleting drops any queue, and history."""
+    """JobInfo. Conflict if it closes a paused job with a queue. Deleting drops any queue, and history."""
 
     client: bytes = b""  # random for each client. A cancel with `until` needs none.
     serial: int = 0  # rises with each of its changes, so that a delayed retry cannot undo a later one

@@ -72,6 +72,7 @@ class Archive:
         self._wrote_at = time.monotonic()
         self.prefix_bytes = JOB_BYTES  # of the keys that a job's drop order takes
         self.is_orphan: Callable[[Record], bool] = lambda record: False  # whether one has; from any thread
+        self.sweep_clock = clock  # by which records are deleted. It may be behind.
         self.keeping: Callable[[], Keeping] = Keeping  # from any thread
         self.growth = Growth()
         self._measure_disk()
@@ -301,7 +302,7 @@ class Archive:
                 chores_at = time.monotonic() + WRITE_EVERY_S
             try:
                 await self._take_in_names()
-                more_due = await self._on_disk(self._write, self.clock(), has_chores)
+                more_due = await self._on_disk(self._write, self.sweep_clock(), has_chores)
                 self._write_error, self._wrote_at = "", time.monotonic()
             except OSError as error:
                 self._write_error = str(error)

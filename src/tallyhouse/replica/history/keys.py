@@ -16,6 +16,7 @@ from tallyhouse.replica.history import unspooling
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.rounds.replicated import records
 from tallyhouse.rounds.replicated.jobs import input_hash_of
+from tallyhouse.rounds.replicated.keeping import raises
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.replicated.records import Asked
 from tallyhouse.rounds.replicated.spooling.blocks import with_terms
@@ -103,7 +104,9 @@ async def all_rounds(
 
 
 def has_expired(job: Job, last: Asked, now: float) -> bool:
-    return last.round <= job.trimmed or (last.expires <= now and job.needs_until(last.round) <= now)
+    if last.round <= job.trimmed or last.expires > now:
+        return last.round <= job.trimmed
+    return raises.extended(job, last.round, max(last.expires, job.needs_until(last.round))) <= now
 
 
 async def rounds_by_key(

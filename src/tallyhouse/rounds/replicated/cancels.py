@@ -125,7 +125,7 @@ def pass_settled(jobs: JobTable, job: Job, asked: Queued, clock: float) -> None:
             jobs.store(DROP + key_of(job.id, job.opened), b"", until)
     jobs.release(job.id, asked)
     if jobs.format > 6 and job.opened == job.sealed + 1:
-        stretches.note_sealing(job, None, clock)
+        stretches.note_sealing(job, None, clock, jobs.format)
     job.settle(job.opened)
 
 

@@ -24,7 +24,7 @@ from tallyhouse.rounds.replicated.entry import Answered, CheckedSubmit, Rebind, 
 from tallyhouse.rounds.replicated.following import links
 from tallyhouse.rounds.replicated.inputs import FORMAT_4_RECORD_BYTES, RECORD_BYTES, HeldInputs
 from tallyhouse.rounds.replicated.job_table import JobTable
-from tallyhouse.rounds.replicated.keeping import stretches
+from tallyhouse.rounds.replicated.keeping import raises, stretches
 from tallyhouse.rounds.replicated.objects import pins
 from tallyhouse.rounds.replicated.records import key_label, label_of
 from tallyhouse.rounds.replicated.specs import changed_spec, check_input, check_spec, delay_of, job_fits
@@ -32,6 +32,7 @@ from tallyhouse.rounds.replicated.spooling import spools
 from tallyhouse.rounds.replicated.stamps import ANY_SETTING, EVERY_INPUT, labels_of
 from tallyhouse.rounds.replicated.state import Job, Queued, Round
 from tallyhouse.rounds.replicated.versions import binding, unchosen
+from tallyhouse.text import counted
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
 from tallyhouse.wire.mesh import job_of, round_key
 from tallyhouse.wire.objects import named_by
@@ -254,6 +255,8 @@ class Jobs(JobTable):
         only_unblocks = only_spec and not job.ended and call.spec.keys() <= may_unblock
         if revives and not job.takes_inputs and not (only_releases or only_unblocks):
             raise JobClosed(f"job {job.name!r} is closed")
+        if self.format > 9 and call.state == "closed" and job.state == "paused":
+            self._check_none_waits(job)
         limits.check_size("the client id", len(call.client), 64)
         spec = changed_spec(job.spec, call)
         standing = job.input if call.input is None else call.input
@@ -281,6 +284,8 @@ class Jobs(JobTable):
             job.stamps.stamp(ANY_SETTING)
         if self.format > 6:
             stretches.note_change(job, spec)
+        if self.format > 9:
+            raises.note(job, spec, clock)
         if spec.keep != job.spec.keep:
             pins.note_keep(job)
         if self.format > 9:
@@ -293,7 +298,7 @@ class Jobs(JobTable):
         stop_chosen(self, job, call, clock)
         if call.state == "deleted" and self.format > 4:
             stop_all(self, job)
-        if call.state == "closed" and job.state == "paused":
+        if call.state == "closed" and job.state == "paused" and self.format < 10:
             self._abandon_queue(job, clock, rounds)
         if call.state == "closed" and self._finishes_queue(job):
             job.closing = True
@@ -381,13 +386,24 @@ class Jobs(JobTable):
         return self.format > 3 and job.next_start > clock + beyond_s
 
     def _finishes_queue(self, job: Job) -> bool:
-        """Accepted inputs run, whether they wait for slots or for a period. A pause abandons them."""
+        """Accepted inputs run, whether they wait for slots or for a period."""
         if self.format == 1 or (self.format == 2 and job.spec.every is not None):
             return False  # as it was when the entry was written
-        return (job.has_queued or job.is_owed_inputs) and job.state == "running"
+        return (job.has_queued or job.is_owed_inputs) and (job.state == "running" or self.format > 9)
+
+    def _check_none_waits(self, job: Job) -> None:
+        """Only inputs that were cancelled, or had opened before a restore, seal in a paused job."""
+        spooled_from = job.opened + len(job.queue) + 1
+        count = sum([not each.is_withdrawn for each in job.queue[job.to_reopen :]])
+        count += job.spool.count_wanted(job.had_opened + 1 - spooled_from) + links.unfed_and_wanted(self, job)
+        if count and not job.closing:
+            raise Conflict(
+                f"job {job.name!r} is paused with {counted(count, 'input')} queued, so it was not closed; "
+                "resume it to have them run, or cancel them, and then close it"
+            )
 
     def _abandon_queue(self, job: Job, clock: float, rounds: Mapping[int, Round]) -> None:
-        """Rounds that had opened or have settled must still seal, so the inputs before them are withdrawn."""
+        """Before format 10. Rounds that had opened or have settled still seal, as do those before."""
         to_settled = job.sealed + job.early.rfind(1) + 1 - job.opened if self.format > 6 else 0
         if spared := max(job.to_reopen, to_settled):
             self._drop_inputs(job, clock, rounds, spared)
@@ -417,8 +433,9 @@ class Jobs(JobTable):
             self.held.cost_of(data) - self.held.cost_of(job.input),
         )
         if data != job.input:
-            if job.opened > job.trimmed:  # or no round could keep them, and their leases must
-                pins.pin(job, (job.input or b"") + (data or b""), job.opened)
+            last = max(job.opened, job.had_opened)  # a restore puts open rounds back in the queue
+            if last > job.trimmed:  # or no round could keep them, and their leases must
+                pins.pin(job, (job.input or b"") + (data or b""), last)
             job.input, job.input_hash = data, b""
 
     def _check_objects(self, job: Job, data: bytes | None) -> None:

@@ -117,7 +117,7 @@ class Settling:
         machine, store, clock, version = self._machine, self._store, entry.clock, entry.format
         spec, unretired = run[0][0].spec, machine.jobs.unretired[job.id]
         keep_s, contributors_s = spec.keep or math.inf, spec.contributors_kept_s
-        latest_due, held, freed = stretches.guess(job, clock, version), machine.jobs.held, 0
+        latest_due, held, freed = stretches.guess_for(job, spec, clock, version), machine.jobs.held, 0
         value_bytes = 0
         for round_, seal, contributors in run:
             sheet, asked, number, late_until = (
@@ -165,7 +165,7 @@ class Settling:
             round_.sealed, round_.errors, round_.seats = True, (), b""
             round_.asked = Queued(b"", seal.key, asked.label, b"", asked.input_hash)
             if version > 6 and number == job.sealed + 1:
-                stretches.note_sealing(job, round_, clock)
+                stretches.note_sealing(job, round_, clock, version)
             job.settle(number)
             if job.sealed >= number:
                 self._follow(job, seal)
@@ -190,7 +190,7 @@ class Settling:
         machine, clock, rounds = self._machine, self._machine.clock, run.rounds
         spec, numbers = rounds[0].spec, [round_.key & 0xFFFFFFFF for round_ in rounds]
         are_next = numbers[-1] == job.sealed + len(numbers)
-        sealed_by = clock if are_next else stretches.guess(job, clock, machine.jobs.format)
+        sealed_by = clock if are_next else stretches.guess_for(job, spec, clock, machine.jobs.format)
         late_until = max([round_.started for round_ in rounds]) + spec.deadline + spec.late_window
         retire_at = max(clock, min(late_until, clock + RESEND_S))
         remembered = max(retire_at, late_until) + records.OUTCOME_MEMORY_S
@@ -209,7 +209,7 @@ class Settling:
         machine.retiring_runs[keys[0]] = keys
         machine.jobs.unretired[job.id] += len(rounds)
         if machine.jobs.format > 6 and numbers[0] == job.sealed + 1:
-            stretches.note_sealing(job, rounds[0], clock)
+            stretches.note_sealing(job, rounds[0], clock, machine.jobs.format)
         job.settle_all(numbers)
         if job.sealed >= numbers[0]:
             self._follow(job, records.seal_decoder.decode(run.seals[0]))

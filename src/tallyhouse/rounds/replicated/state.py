@@ -18,7 +18,7 @@ from tallyhouse.model.slowdown import Slowdown
 from tallyhouse.rounds.replicated.parts.failing import Failing
 from tallyhouse.rounds.replicated.parts.following import Followed, Following
 from tallyhouse.rounds.replicated.parts.held import Held
-from tallyhouse.rounds.replicated.parts.lifetimes import Lifetimes
+from tallyhouse.rounds.replicated.parts.lifetimes import Lifetimes, Raise
 from tallyhouse.rounds.replicated.parts.runs import Run
 from tallyhouse.rounds.replicated.parts.spool import Spool, Terms
 from tallyhouse.rounds.replicated.stamps import Stamps
@@ -192,6 +192,7 @@ class Job(Struct, array_like=True):
     arrivals: tuple[tuple[int, float], ...] = ()  # of its unsealed rounds' inputs: see times.py
     untimed: int = 0  # the rounds up to this one were submitted before format 10
     served: tuple[str | None, ...] = ()  # the versions that last were, if known: see replica/served.py
+    raises: tuple[Raise, ...] = ()  # since format 10: see keeping/raises.py
 
     @property
     def trimmed(self) -> int:

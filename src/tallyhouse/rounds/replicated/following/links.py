@@ -164,6 +164,15 @@ def note_change(jobs: ById, job: Job, call: ChangeJob) -> None:
         job.following = replace(job.following, until=job.following.cursor + owed)
 
 
+def unfed_and_wanted(jobs: ById, job: Job) -> int:
+    """Of any job. A cancel of all its inputs has withdrawn the others."""
+    if job.following is None:
+        return 0
+    cursor = job.following.cursor
+    cancelled = max([cursor, *(last for last, keys in job.following.cancels if keys is None)])
+    return max(0, cursor + unfed(jobs, job) - cancelled)
+
+
 def _cancels_until(jobs: ById, job: Job, call: ChangeJob) -> int:
     """The last of the source's rounds that it withdraws from this job, or 0. No run owns any."""
     assert job.following

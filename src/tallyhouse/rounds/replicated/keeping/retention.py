@@ -4,10 +4,11 @@ import math
 from functools import cached_property
 
 from tallyhouse.rounds.replicated import records
-from tallyhouse.rounds.replicated.keeping import trims
+from tallyhouse.rounds.replicated.keeping import raises, trims
 from tallyhouse.rounds.replicated.pages import SEALED_WITHIN_S
 from tallyhouse.rounds.replicated.parts.held import held_decoder
 from tallyhouse.rounds.replicated.shard_state import ShardState
+from tallyhouse.rounds.replicated.state import Job
 from tallyhouse.wire.history import DROP, JOB_BYTES, Keeping, Record, Trimmed
 from tallyhouse.wire.mesh import round_key
 
@@ -26,7 +27,10 @@ class Retention(Keeping):
             return record.expires
         if record.seq > self._machine.seq:  # this state cannot say
             return math.inf
-        return max(record.expires, self._needed_until(record))
+        expires = max(record.expires, self._needed_until(record))
+        key = record.key.removeprefix(DROP)
+        job = self._machine.jobs.get(records.job_of(key) or 0)
+        return _raised(job, record, key, expires) if job and job.raises else expires
 
     def is_trimmed(self, record: Record, now: float) -> bool:
         job = self._machine.jobs.get(int.from_bytes(record.key[:JOB_BYTES]))
@@ -61,9 +65,9 @@ class Retention(Keeping):
             case b"i" if not job.has_settled(int.from_bytes(key[5:9])):
                 return math.inf
             case b"s" | b"q" | b"d" | b"p" | b"m" | b"c" | b"e" | b"a" | b"t":
-                may_hold_result = key == record.key and job.spec.aggregate.grows
-                is_of_list = kind == b"d" or (kind == b"p" and not may_hold_result)
-                return job.needs_until(int.from_bytes(key[5:9]), is_of_list)
+                return job.needs_until(int.from_bytes(key[5:9]), _is_of_list(job, record, kind))
+            case b"b" if not record.body:  # it is in a large pack, and must be read to be judged
+                return math.inf
             case b"b":
                 number = held_decoder.decode(record.body).round
                 lingers = followed.lingers_until(number) if followed and self._is_sweep else -math.inf
@@ -72,7 +76,7 @@ class Retention(Keeping):
                 return math.inf
             case b"k" | b"o" if not (job.early or job.stretches or followed):
                 return -math.inf
-            case b"k" | b"o" if not record.body:  # it is in a large pack, and must be read to be judged
+            case b"k" | b"o" if not record.body:  # likewise
                 return math.inf
             case b"k":
                 number = records.label_decoder.decode(record.body).round
@@ -91,4 +95,32 @@ class Retention(Keeping):
                 head = None if is_restored else self._machine.open.get(round_key(job.id, job.sealed + 1))
                 needs.append((head.started if head else 0.0, math.inf))
             needs += [(each.since, each.lists_until) for each in job.stretches]
+            needs += [(each.names_since, each.lists_until) for each in job.raises if each.lists_s]
         return needs
+
+
+def _is_of_list(job: Job, record: Record, kind: bytes) -> bool:
+    may_hold_result = not record.key.startswith(DROP) and job.spec.aggregate.grows
+    return kind == b"d" or (kind == b"p" and not may_hold_result)
+
+
+def _raised(job: Job, record: Record, key: bytes, expires: float) -> float:
+    """`key` is that of the record, or of what it orders to be dropped."""
+    match kind := key[4:5]:
+        case b"s" | b"q" | b"d" | b"p" | b"m" | b"c" | b"e" | b"a" | b"t":
+            is_of_list = _is_of_list(job, record, kind) or (
+                kind in (b"c", b"e") and job.spec.every is not None
+            )
+            return raises.extended(job, int.from_bytes(key[5:9]), expires, is_of_list)
+        case b"b" | b"k" | b"o" if not record.body:
+            return math.inf if expires <= job.raises[-1].seals_until + raises.LATE_S else expires
+        case b"b":
+            held = held_decoder.decode(record.body)
+            is_readable = held.is_in_result or job.has_kept_inputs or held.kind == "put"
+            return raises.extended(job, held.round, expires) if is_readable else expires
+        case b"k":
+            last = records.label_decoder.decode(record.body)
+            return raises.extended(job, min([last.round, *(number for number, _ in last.earlier)]), expires)
+        case b"o":
+            return raises.extended(job, min(records.order_decoder.decode(record.body), default=0), expires)
+    return expires

@@ -8,12 +8,19 @@ from tallyhouse.rounds.replicated.parts.lifetimes import Lifetimes
 from tallyhouse.rounds.replicated.state import Job, Round, Stretch
 
 SPARE_S = 1.0  # by which a round may miss its deadline, and the guesses behind it still hold
+OVER_SHARE = 0.125  # of its retention, by which a round that settles early may be kept too long
 MOST_STRETCHES = 16  # of one job. With more, the two that are closest in time become one.
 
 
 def guess(job: Job, clock: float, version: int) -> float:
     """By when every round that has opened should have sealed."""
     return max(clock, job.latest_due) + SPARE_S * (version > 6)
+
+
+def guess_for(job: Job, spec: JobSpec, clock: float, version: int) -> float:
+    """For the records of a round that settles now. If it seals later than that, a stretch extends them."""
+    latest = guess(job, clock, version)
+    return min(latest, clock + _over_s(spec) + SPARE_S) if version > 9 else latest
 
 
 def note_change(job: Job, spec: JobSpec) -> None:
@@ -24,12 +31,15 @@ def note_change(job: Job, spec: JobSpec) -> None:
         job.former_lifetimes = Lifetimes(last, *_longest(job, job.spec))
 
 
-def note_sealing(job: Job, head: Round | None, clock: float) -> None:
+def note_sealing(job: Job, head: Round | None, clock: float, version: int) -> None:
     """The job's next round is about to seal, with any that wait for it. None is one that settled unopened."""
     is_restored = job.sealed < job.had_opened
     if head is not None:
         is_overdue = clock > head.due + SPARE_S
         is_unforeseen = is_overdue or is_restored or job.sealed < job.last_settled_unopened
+        if version > 9 and job.early_count:
+            has_changed = job.former_lifetimes.last > job.sealed
+            is_unforeseen |= has_changed or clock > head.started + _over_s(head.spec)
         stores_at_opening = job.has_kept_inputs or job.has_beside
         if not ((is_unforeseen and job.early_count) or (is_overdue and stores_at_opening)):
             return
@@ -45,6 +55,10 @@ def note_sealing(job: Job, head: Round | None, clock: float) -> None:
         at = len(spans) - 1 if is_joined else spans.index(min(spans))
         kept[at : at + 2] = [_joined(kept[at], kept[at + 1])]
     job.stretches, job.kept_until = tuple(kept), max(job.kept_until, sealed_by + seals_s)
+
+
+def _over_s(spec: JobSpec) -> float:
+    return OVER_SHARE * min(spec.contributors_kept_s, spec.keep or math.inf)
 
 
 def _joined(earlier: Stretch, later: Stretch) -> Stretch:

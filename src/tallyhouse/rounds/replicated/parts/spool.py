@@ -74,6 +74,10 @@ class Spool(Struct, array_like=True):
         index = self._row(number)[3]
         return None if index == WITHDRAWN else _terms_decoder.decode(self.terms[index])
 
+    def count_wanted(self, place: int) -> int:
+        """Of those from that place on, that have not been withdrawn."""
+        return int(np.count_nonzero(self._table["terms"][max(0, place) :] != WITHDRAWN))
+
     def last_withdrawn(self, count: int) -> list[int]:
         places = np.flatnonzero(self._table["terms"] == WITHDRAWN)[-count:]
         return [self.first + place for place in places.tolist()]
