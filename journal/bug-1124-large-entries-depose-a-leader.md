@@ -14,3 +14,6 @@ The allowance for work that any leader would have counted open rounds, and not b
 A watchdog that dumped stacks crashed one traced replica in the middle of a dump, and was taken out before the runs with the fix.
 
 **Cost.** A leader that freezes within 2 s of a large entry is replaced 0.15 s later, or about 0.25 s later if its whole node does.
+
+**What is left.** On crowded cores, with the host withholding about a sixth of the CPU, the test still saw an election in one run of seven. A step of 50 ms leaves 80 ms for any stall.
+For a time the test excused an election that followed a witnessed stall, and ignored the catalog's. It now counts every group's again. One that follows a witnessed stall is an expected failure, checked last, and any other fails.

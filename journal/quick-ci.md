@@ -128,3 +128,16 @@ I guessed that heavy tests' writes stalled the others' syncs, and thought of mov
 but at most 0.4 s in a whole run of CI. So the tests keep their real disk.
 
 Before the reading, a whole run took 1,131 s. It failed one test by chance, and one that a move of code had broken. The next passed, in 1,112 s.
+
+## Steady before quick
+
+Four landings in a row were refused, each by a different test. A run has about 1,400 cases on real clusters, so mending them singly could not end that. An independent review found the last stage's cores 88 to 100% busy.
+
+| Change | Why |
+| --- | --- |
+| Every build ends before any test starts. | Five environments had compiled beside the first tests, and a copy of `src` could overlap the install that writes there. |
+| The lowest and the newest environments are pinned, as are Helm, etcd and Kubernetes. | Six packages had drifted, NumPy and Hypothesis among them. |
+| Tests on real processes have two cores each, and one large step runs at a time. | The review's `shake` gave four failures on 14 cores and two on 23. |
+| Each such stage first waits until the host withholds under 5% of the CPU, for 30 minutes in all at most. | One refusal came with 20 to 55% withheld. No test is run again, and each step prints the share without excusing anything by it. |
+
+Lanes of two cores, one for each test process, were not taken: in the review's one run they failed five tests.

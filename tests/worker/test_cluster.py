@@ -110,7 +110,7 @@ def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s)
             2,
             2,
         )
-        assert counts - {None} == {2} if isolate else 0 in counts
+        assert counts == {2} if isolate else 0 in counts
         eventually(lambda: client.live().count == 2, timeout=2)
         for process in (one, two):
             process.terminate()

@@ -27,15 +27,9 @@ def errors(rec):
             or (error == "NotFound" and rec.called(j, ["delete"], call["t"]))
         ):
             continue
-        if error == "Unavailable" and rec.options.get("store") and rec.faults_in(call["t0"], call["t"]):
-            continue
         if error == "Conflict" and any(rec.settings(j, "version")):
             continue
         if error == "Expired" and call["op"] == "answer" and "brief" in j:  # its key's round was nearly due
-            continue
-        if (
-            error == "Expired" and "brief" in j and rec.faults_in(call["t0"], call["t"])
-        ):  # it outlasted `keep`
             continue
         if call["op"] == "reread":  # a fault may have held it up for longer than the job's `keep`
             if not rec.faults_in(call["t"] - 2, call["t"]):
