@@ -58,3 +58,16 @@ def test_a_trim_spares_the_order_of_a_keys_inputs_while_its_job_is_followed():
     assert not Retention(bench.follower.machine).has_expired(order, LATER_S)
     bench.command(ChangeJob(job=2, client=b"c", serial=1, state="deleted"))
     assert Retention(bench.follower.machine).has_expired(order, LATER_S)
+
+
+def test_a_new_follower_revives_no_seal_that_had_expired():
+    machine = Machine()
+    machine.seq, jobs = 9, machine.jobs
+    jobs.create(CreateJob(job=1, name="job", spec=spec_of()), 0.0)
+    jobs.create(FOLLOWER, 0.0)
+    feed(jobs, 2, 2, 10)
+    jobs[1].sealed = 3
+    jobs.create(replace(FOLLOWER, job=3, name="third"), 100)
+    expiries = {1: 50, 2: 150, 3: 50}  # the first follower has kept the last alive
+    seals = [Record(n, records.seal_key(1, n), b"", expires) for n, expires in expiries.items()]
+    assert [Retention(machine).has_expired(each, 200) for each in seals] == [True, False, False]

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
+from itertools import accumulate
 
 from tallyhouse import limits
 from tallyhouse.errors import NotFound, NotLeader, Unavailable
@@ -17,7 +18,10 @@ from tallyhouse.rounds.replicated.entry import Command, Feed
 from tallyhouse.rounds.replicated.following import links
 from tallyhouse.rounds.replicated.state import Job, Queued
 from tallyhouse.rounds.shard import Shard
+from tallyhouse.wire.objects import references_in
 
+AHEAD_OBJECTS = DRIVERS_SHARE * limits.SHARD_OBJECTS / 2  # in a shard's memory. It then feeds only a few,
+FEW_OBJECTS = 256  # to a follower that has run out. So feeding ahead takes no room that an upload needs.
 AHEAD_INPUTS = 4096  # that a follower queues in memory. The rest of its backlog is its source's history.
 STEP_INPUTS = 1024  # of all jobs, in one commit
 STEP_BYTES = 2 * limits.MIB
@@ -38,6 +42,7 @@ class Feeder:
     ) -> None:
         self._shard, self._archive, self._sources, self._commit = shard, archive, sources, commit
         self._objects = objects
+        self._is_crowded = False  # with stored objects, as this step began
         self._is_needed = asyncio.Event()
         self._trace: int | None = None  # the machine's, at the last wake
         self._turns: deque[int] = deque()
@@ -65,6 +70,7 @@ class Feeder:
         leader, jobs = self._shard.leader, self._shard.machine.jobs
         if leader is None:
             return
+        self._is_crowded = sum(len(jobs[id].objects) for id in jobs.storing) > AHEAD_OBJECTS
         is_whole_turn = not self._turns
         self._turns = self._turns or deque(id for id in sorted(jobs.followers) if self._is_due(jobs[id]))
         commands, count, size, failure = list[Feed](), STEP_INPUTS, STEP_BYTES, None
@@ -93,7 +99,9 @@ class Feeder:
         jobs = self._shard.machine.jobs
         if job.id not in jobs.followers or job.spool or len(job.queue) > AHEAD_INPUTS // 2:
             return False
-        is_short = jobs.held.is_short(job.id) or len(job.objects) > DRIVERS_SHARE * limits.JOB_OBJECTS
+        if self._is_crowded and job.state == "paused":
+            return False
+        is_short = jobs.held.is_short(job.id) or (self._is_crowded and bool(job.objects))
         has_room = job.submitted < limits.ROUNDS and not (job.queue and is_short)
         return has_room and feeds.is_due(jobs, job) and not jobs.late_work_refusal(job)
 
@@ -105,6 +113,9 @@ class Feeder:
         if not unfed:
             return Feed(job.id, first, after, [])
         inputs = await self._sources.inputs(job, source, unfed[: min(most, limits.ROUNDS - after)])
+        if self._is_crowded:
+            totals = accumulate(len(references_in(each.input)) for each in inputs)
+            del inputs[max(1, sum(total <= FEW_OBJECTS for total in totals)) :]
         if not after and inputs[0].source and inputs[0].source.withheld == "expired":
             oldest = await self._sources.oldest_kept(source, unfed)
             return Feed(job.id, oldest, after, [])  # it begins with what its source still has

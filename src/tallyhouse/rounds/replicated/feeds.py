@@ -19,7 +19,7 @@ def begin(jobs: JobTable, job: Job, source: Job, clock: float) -> None:
         for found, until in links.handovers(source, rounds, clock):
             for key, body in found.items():
                 jobs.store(key, body, until)
-    job.following = Following(source.id, source.trimmed)
+    job.following = Following(source.id, source.trimmed, since=clock)
     jobs.followers.add(job.id)
     links.review(jobs, source, clock, [job.id])
 

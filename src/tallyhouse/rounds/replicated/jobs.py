@@ -121,7 +121,7 @@ class Jobs(JobTable):
         queued.is_single, queued.is_chosen = binding.kind_of(job, call, self.format)
         if job.following:
             queued.source = call.source
-            links.note_asked_again(job, last + 1)
+            links.note_asked_again(self, job, last + 1)
         if is_spooled:
             self.spools.add(self, job, queued, call.withdraws)
         elif call.withdraws:

@@ -261,6 +261,10 @@ class Job(Struct, array_like=True):
             return -math.inf if self.ended and number > self.opened else math.inf
         if number >= self.needed_from and not is_of_list:
             return math.inf
+        return self.stretched_until(number, is_of_list)
+
+    def stretched_until(self, number: int, is_of_list: bool = False) -> float:
+        """The same for a sealed round, whatever any follower needs."""
         covering = (each for each in self.stretches if each.first <= number <= each.last)
         return max(
             (each.lists_until if is_of_list else each.seals_until for each in covering), default=-math.inf

@@ -59,7 +59,8 @@ def review(jobs: ById, source: Job, clock: float, joining: Iterable[int] = ()) -
     old = source.followed or Followed()
     ids = tuple(id for id in (*old.followers, *joining) if id in jobs and jobs[id].state != "deleted")
     places = filter(None, (jobs[id].following for id in ids))
-    needed_from = min((each.cursor + 1 for each in places if not each.is_done), default=math.inf)
+    needs = tuple((each.cursor + 1, each.since) for each in places if not each.is_done)
+    needed_from = min((first for first, _ in needs), default=math.inf)
     marks = old.marks
     if needed_from > old.needed_from:
         until = (clock // MARK_S + 1) * MARK_S + LINGER_S
@@ -69,7 +70,7 @@ def review(jobs: ById, source: Job, clock: float, joining: Iterable[int] = ()) -
     elif needed_from < old.needed_from:
         marks = tuple(mark for mark in marks if mark[0] < needed_from)
     missed = tuple(each for each in old.missed if each.follower in ids)
-    source.followed = Followed(ids, needed_from, marks, missed) if ids else None
+    source.followed = Followed(ids, needed_from, marks, missed, needs) if ids else None
 
 
 def note_missed(jobs: ById, job: Job, first: int, last: int) -> None:
@@ -180,10 +181,22 @@ def _cancels_until(jobs: ById, job: Job, call: ChangeJob) -> int:
     return job.following.cursor + count if count > 0 and not call.owner else 0
 
 
-def note_asked_again(job: Job, number: int) -> None:
+def note_asked_again(jobs: ById, job: Job, number: int) -> None:
     assert job.following
     again = [each for each in job.following.again if each > job.sealed]
     job.following = replace(job.following, again=[*again, number])
+    _make_way(jobs, job, number)
+
+
+def _make_way(jobs: ById, source: Job, number: int) -> None:
+    """A round has been put in at that number. A later stage that is closing still gets all that followed."""
+    for id in source.followed.followers if source.followed else ():
+        job = jobs[id]
+        assert job.following
+        cursor, until = job.following.cursor, job.following.until
+        if not job.ended and (until is None or until >= number):
+            job.following = replace(job.following, until=None if until is None else until + 1)
+            _make_way(jobs, job, job.submitted + number - cursor)
 
 
 def rewind(job: Job, submitted: int) -> None:

@@ -61,6 +61,10 @@ class Retention(Keeping):
         if followed and (kind in b"fi" or (kind == b"s" and self._is_sweep)):
             number = int.from_bytes(key[5:9])
             return max(followed.lingers_until(number), job.needs_until(number))
+        if followed and kind == b"s" and (number := int.from_bytes(key[5:9])) <= job.sealed:
+            own = job.stretched_until(number)
+            if max(record.expires, own) <= followed.needed_since(number):
+                return own
         match kind:
             case b"i" if not job.has_settled(int.from_bytes(key[5:9])):
                 return math.inf

@@ -16,6 +16,7 @@ class Following(Struct, frozen=True, array_like=True):
     until: int | None = None  # once it is closed: the last that will be
     again: list[int] = []  # its own unsealed rounds that were submitted, and not fed
     cancels: tuple[tuple[int, list[str] | None], ...] = ()  # of unfed rounds: the last one, and any keys
+    since: float = 0.0  # when it was created, by the shard's clock
 
     @property
     def is_done(self) -> bool:
@@ -37,6 +38,11 @@ class Followed(Struct, frozen=True, array_like=True, gc=False):
     needed_from: float = math.inf  # the oldest round that any of them has yet to be fed
     marks: tuple[tuple[int, float], ...] = ()  # a round lingers until the first that reaches it says
     missed: tuple[Missed, ...] = ()
+    needs: tuple[tuple[int, float], ...] = ()  # of each that is owed rounds: its next one, and its `since`
+
+    def needed_since(self, number: int) -> float:
+        """A seal that had expired by then stays expired."""
+        return min((since for first, since in self.needs if first <= number), default=-math.inf)
 
     def was_missed(self, number: int) -> bool:
         return any(each.first <= number <= each.last for each in self.missed)
