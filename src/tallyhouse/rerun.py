@@ -3,6 +3,7 @@
 Such a process loads this file before any of the program, so it imports only Python's own library.
 """
 
+import hashlib
 import mmap
 import os
 import sys
@@ -27,6 +28,8 @@ REFUSAL = b"!"  # begins a process's last message, which says why it cannot work
 ONCE = "Do that under `if not th.is_isolated():`, so that only the worker does it"
 _LOOK_S = 0.01
 _WRITES = os.O_WRONLY | os.O_RDWR
+_HASHED_BYTES = 1 << 24  # a larger file is known by its time and size
+_SETTINGS = "tallyhouse.config.files"  # the module that reads profiles, whose tokens are meant to change
 _SHARING = "multiprocessing.managers", "_create"  # a module, and its function
 
 Label = tuple[str, str | None, str | None, tuple[str, ...], str]  # handler, version, worker, tags and zone
@@ -81,6 +84,7 @@ class Rerun:
         self._serving = mmap.mmap(-1, 1)  # shared with its forks
         self.is_exiting = False  # it is running the exit functions that set-up registered
         self.threads: WeakSet[threading.Thread] = WeakSet()  # that set-up has started
+        self.read: dict[str, str] = {}  # by file: what set-up found there
         self._made: set[str] = set()  # files and folders that are this process's own
         self._managers: dict[Any, str] = {}  # by a multiprocessing manager's process: where set-up used it
 
@@ -157,6 +161,8 @@ class Rerun:
                 self._open(path := _path(args[0]), args[2])
                 if self.on_emptying and args[2] & os.O_TRUNC and os.getpid() == PID:
                     self.on_emptying(path)
+            elif not isinstance(args[0], int) and self._is_guarded() and not self.is_serving:
+                self._note_read(_path(args[0]))
         elif event == "os.remove":
             self._destroy("delete", _path(*args))
         elif event == "os.truncate":
@@ -174,6 +180,20 @@ class Rerun:
             self._object("replace itself with another program")
         elif event == "socket.connect" and self._is_guarded():
             self._note_manager()
+
+    def _note_read(self, path: str) -> None:
+        """Code has a guard of its own."""
+        if path in self.read or path.endswith(".py") or path.startswith(("/sys/", "/dev/")):
+            return
+        if self._is_own(path) or not os.path.isfile(path) or _is_called_from(_SETTINGS):
+            return
+        self.read[path] = ""  # or to open it here would come back here
+        with suppress(OSError), open(path, "rb") as file:
+            status = os.stat(file.fileno())
+            if status.st_size > _HASHED_BYTES:
+                self.read[path] = f"{status.st_mtime_ns} {status.st_size}"
+            else:
+                self.read[path] = hashlib.file_digest(file, "sha256").hexdigest()
 
     def _note_manager(self) -> None:
         """If one that was started here is being asked for a shared object."""
@@ -252,6 +272,13 @@ class Rerun:
         while frame and frame.f_code.co_filename not in (*self.plan.sources, "<string>"):
             frame = frame.f_back
         return f", at line {frame.f_lineno} of {frame.f_code.co_filename}" if frame else ""
+
+
+def _is_called_from(module: str) -> bool:
+    frame: Any = sys._getframe()
+    while frame and frame.f_globals.get("__name__") != module:
+        frame = frame.f_back
+    return frame is not None
 
 
 def _objection(what: str) -> str:

@@ -448,7 +448,7 @@ def to_json(value: Any) -> Any:
         return [to_json(item) for item in value]
     if isinstance(value, dict):
         plain = {str(key): to_json(item) for key, item in value.items()}
-        return {"$dict": plain} if _is_tagged(plain) else plain
+        return {"$dict": plain} if _is_tagged(plain) or plain.keys() == {"$file"} else plain
     if type(value) not in _DECODED_LEAVES and is_torch(value):
         return to_json(from_torch(value))
     if isinstance(value, np.ndarray):

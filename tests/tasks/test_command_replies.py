@@ -27,3 +27,9 @@ def test_an_empty_object_or_list_is_set(name, kind, empty):
 def test_a_retry_that_is_no_number_fails_the_task_even_beside_spend(reply):
     with pytest.raises(ValueError, match="expected one line"):
         heard(**reply)
+
+
+def test_a_weight_beside_the_value_is_not_dropped():
+    with pytest.raises(ValueError, match="belongs inside its value"):
+        heard(value="fail", weight=5)
+    assert heard(value=3, weight=None)[0] == heard(value=3, weight=0)[0] == values.INT

@@ -1,6 +1,8 @@
 """One piece of work with large values, as each kind of handler. Its first run saves, and then fails."""
 
+import os
 import sys
+import tempfile
 from pathlib import Path
 
 import tallyhouse as th
@@ -33,5 +35,6 @@ def worker_of(profile, name, **options):
     worker.handler("async")(act_async)
     worker.handler("plain")(act)
     worker.handler("isolated", isolate=True)(act)
+    os.environ["TALLYHOUSE_FILES"] = tempfile.gettempdir()
     worker.command("command", [sys.executable, str(Path(__file__).with_name("program.py"))])
     return worker

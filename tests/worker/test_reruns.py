@@ -9,6 +9,7 @@ import textwrap
 import threading
 import zipapp
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -454,6 +455,34 @@ def test_other_code_that_changes_stops_the_worker_and_spends_no_task(gateway, ed
     assert gateway.row() == (2, wire.RELEASED, 0)
     assert f"{name} has changed since the worker started" in edited.communicate(timeout=10)[1]
     assert edited.returncode == 1
+
+
+READING = """
+import sys, pathlib, tallyhouse as th
+worker = th.Worker(sys.argv[1], slots=1)
+rubric = int(pathlib.Path("rubric.txt").read_text())
+worker.handler("h", version="v1", isolate=True, max_tasks=1)(lambda task: rubric)
+worker.run()
+"""
+
+
+def test_a_version_starts_no_process_that_has_read_another_rubric(gateway, profile, tmp_path):
+    (rubric := tmp_path / "rubric.txt").write_text("1")
+    with program(profile, READING) as process:
+        gateway.accept()
+        (tmp_path / "draft").write_text("1")
+        (tmp_path / "draft").replace(rubric)  # the same text is no change, and nor is a new token
+        (tmp_path / "draft").write_text(Path(profile).read_text() + "# edited\n")
+        (tmp_path / "draft").replace(profile)
+        assert [gateway.ask(origin)[1] for origin in (1, 2)] == [1, 1]
+        (tmp_path / "draft").write_text("2")
+        (tmp_path / "draft").replace(rubric)
+        rows = []
+        while not rows or rows[-1][0] != wire.RELEASED:  # one process may have loaded ahead
+            gateway.send(tasks(3 + len(rows), remaining_ms=60_000, expires_ms=60_000))
+            rows.append(gateway.row()[1:])
+            assert rows[-1] in ((values.INT, 1), (wire.RELEASED, 0)) and len(rows) <= 2
+        assert "rubric.txt has changed since the worker started" in process.communicate(timeout=30)[1]
 
 
 def test_the_first_process_draws_as_the_worker_would(gateway, profile):

@@ -27,7 +27,7 @@ from tallyhouse.aggregates.base import (
     within,
 )
 from tallyhouse.aggregates.encoded import batches, pair, scalar
-from tallyhouse.values import EXT_ARRAY, EXT_WEIGHTED, decode, encode
+from tallyhouse.values import EXT_ARRAY, EXT_WEIGHTED, decode, encode, stored_value
 
 MAX_DIM = 262_000  # as float32, this just fits in a value
 
@@ -103,7 +103,7 @@ class VectorMean(Base, frozen=True, tag="vector_mean"):
         except OverflowError:
             return "out_of_range"
         if vector is None or vector.dtype.kind == "b":
-            return "wrong_type"
+            return "too_large" if stored_value(encoded) else "wrong_type"
         if vector.shape != (self.dim,):
             return "wrong_shape"
         if np.count_nonzero(np.isfinite(vector)) < self.dim:

@@ -49,6 +49,8 @@ def _spill(lowered: Any, room_bytes: int, put: Put) -> Any:
         return values.lowered_pair(Scored(source.score, _whole(source.item, put)))
     if type(source) is Weighted:
         return values.lowered_pair(Weighted(_whole(source.array, put), source.weight))
+    if type(source) is dict and source.keys() == {"array", "weight"} and _is_tensors(source["array"]):
+        return source | {"array": _whole(source["array"], put)}  # it stands for a `Weighted`
     if type(source) is dict and len(source) <= MAX_FIELDS and _size(list(source)) < values.LARGE_BYTES:
         return _spill_members(source, room_bytes, put)
     return _whole(lowered, put)

@@ -36,18 +36,33 @@ def names_objects(result: Result) -> bool:
     return result[0] == values.BLOB and has_references(result[2] or b"")
 
 
+class _Spooled:
+    """A file in the spool. It is removed once no parcel names it."""
+
+    def __init__(self, reference: Reference, errands: Errands) -> None:
+        self._held = [machine_cache().spooled(reference)]
+        weakref.finalize(self, _discard, self._held, errands)
+
+    @property
+    def held(self) -> Held:
+        return self._held[0]
+
+
+_spooled = weakref.WeakValueDictionary[bytes, _Spooled]()  # by packed reference
+
+
 class Parcel:
-    """An encoded value that names objects. Those in the spool are removed along with it."""
+    """An encoded value that names objects. A later state or result may name an earlier one's files."""
 
     def __init__(self, data: bytes, errands: Errands) -> None:
         self._data = data
-        self._files: dict[bytes, Held] = {}
+        self._files: dict[bytes, _Spooled] = {}
         self._references = {each: Reference.unpack(each) for each in named_by(data)}
         with suppress(OSError, TallyhouseError):  # `send` then says what is wrong
             for packed, reference in self._references.items():
                 if reference.job == SPOOLED:
-                    self._files[packed] = machine_cache().spooled(reference)
-        weakref.finalize(self, _discard, self._files, errands)
+                    file = _spooled.get(packed) or _Spooled(reference, errands)
+                    self._files[packed] = _spooled[packed] = file
 
     def send(self, store: Store) -> bytes:
         """The value as the cluster will take it."""
@@ -56,7 +71,7 @@ class Parcel:
         bodies = [
             Body(
                 Content(each.size, each.sha256),
-                (self._files.get(packed) or machine_cache().spooled(each)).chunks,
+                (self._files[packed].held if packed in self._files else machine_cache().spooled(each)).chunks,
             )
             for packed, each in spooled.items()
         ]
@@ -66,14 +81,12 @@ class Parcel:
         return data
 
 
-def _discard(files: dict[bytes, Held], errands: Errands) -> None:
+def _discard(files: list[Held], errands: Errands) -> None:
     """To close a large file takes long, so that is left to another thread."""
-    for held in files.values():
-        with suppress(OSError):
-            held.path.unlink()
-    if files:
-        with suppress(RuntimeError):  # the interpreter is ending
-            errands.submit(files.clear)
+    with suppress(OSError):
+        files[0].path.unlink()
+    with suppress(RuntimeError):  # the interpreter is ending
+        errands.submit(files.clear)
 
 
 class Carrier:

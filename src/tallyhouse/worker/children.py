@@ -230,7 +230,7 @@ class Child:
             elif self._work and not self._is_sent:
                 try:
                     await self._ask(self._work[0])
-                except (ValueError, TallyhouseError, ImportError) as error:
+                except (ValueError, TallyhouseError, ImportError, OSError) as error:
                     return f"could not be given its input: {error}"
             elif self._is_leaving and self.is_loading:
                 return ""

@@ -18,19 +18,18 @@ from io import BufferedReader, FileIO
 from itertools import count
 
 from tallyhouse import limits, values
-from tallyhouse.blobs import Blob, Stub
 from tallyhouse.errors import Invalid
 from tallyhouse.model.notes import sound_amounts
 from tallyhouse.transfers.blobs import with_blobs_as
-from tallyhouse.transfers.cache import file_chunks
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.children import FILE_TAG, LAST_WORDS_S, QUICK_BYTES
+from tallyhouse.worker.command_files import with_files
 from tallyhouse.worker.confirmations import Answer
 from tallyhouse.worker.launcher import Ends, Main
 from tallyhouse.worker.process import private
 from tallyhouse.worker.redaction import redact, redact_lines, remember_arguments
 from tallyhouse.worker.results import RETRY, OversizeResult, Result, of_retry, of_text, of_value
-from tallyhouse.worker.stored import encode_state, spool
+from tallyhouse.worker.stored import encode_state
 from tallyhouse.worker.task import Task, TaskNote
 
 DRAIN_VARIABLE = "TALLYHOUSE_DRAIN_FD"
@@ -162,7 +161,9 @@ class Lines:
         """A reply with no id is the process's last."""
         if not line.strip():
             return None
-        reply = _parse(line, self._with_file if FILE_TAG in line else None)
+        reply = _parse(line)
+        if FILE_TAG in line:
+            reply = with_files(reply, self._has_store, is_last="value" in reply or bool(_failures_in(reply)))
         task_id = reply.get("task_id")
         result = _result_of(reply, self._has_store)
         if reply.keys() & {"save", "spend"} or (result is None and reply.get("confirm")):
@@ -189,21 +190,6 @@ class Lines:
         self._answered_id = self._task_id
         self._asked.clear()
         return result
-
-    def _with_file(self, members: dict[str, object]) -> object:
-        """A copy is taken now, so the command may change the file once it has its next task."""
-        if members.keys() != {"$file"} or not isinstance(path := members["$file"], str):
-            return members
-        if not self._has_store:
-            raise Invalid('a "$file" needs a cluster that has a --store')
-        try:
-            if (size := os.stat(path).st_size) > limits.OBJECT_BYTES:
-                raise OversizeResult(f"a file of {size:,} bytes; the limit is {limits.OBJECT_BYTES:,}")
-            if not os.path.isfile(path):
-                raise OSError(f"{path!r} is not a regular file")
-            return Blob(Stub(spool(file_chunks(path))))
-        except OSError as error:
-            raise Invalid(f'its "$file" cannot be taken: {error}') from None
 
     def _note(self, said: dict[str, object], result: Result | None, line: bytes) -> None:
         """Each sound part is kept, whatever is wrong with the others."""
@@ -254,6 +240,8 @@ def _result_of(reply: dict[str, object], has_store: bool) -> Result | None:
 
     Others write null for what is not set. So where only one field is not null, that one is meant.
     """
+    if reply.get("value") is not None and reply.get("weight") not in (None, 0) and not _failures_in(reply):
+        raise ValueError('its "weight" belongs inside its value: {"value": {"value": ..., "weight": ...}}')
     said, written = _failures_in(reply), sum(reply.get(name) is not None for name in _FAILURES)
     if "value" in reply and (said or reply["value"] is not None or written > 1):
         reply = {"value": reply["value"], **said}
@@ -300,13 +288,11 @@ def _write_all(descriptor: int, data: bytes) -> None:
             data = data[os.write(descriptor, data) :]
 
 
-def _parse(line: bytes, convert: Callable[[dict[str, object]], object] | None = None) -> dict[str, object]:
+def _parse(line: bytes) -> dict[str, object]:
     try:
-        reply = json.loads(line, object_hook=convert)
+        reply = json.loads(line)
     except RecursionError:
         raise OversizeResult(_TOO_DEEP) from None
-    except (Invalid, OversizeResult):
-        raise
     except ValueError:
         return {}
     return reply if isinstance(reply, dict) else {}

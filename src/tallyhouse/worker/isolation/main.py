@@ -177,7 +177,7 @@ class Process:
         self._guard_archives()
         self._state.begin_serving()
         threading.Thread(target=self._listen, name="tallyhouse-requests", daemon=True).start()
-        self._worker.send(Loaded(self._label))
+        self._worker.send(Loaded(self._label, dict(self._state.read)))
 
     def _listen(self) -> None:
         post, leave = partial(self._loop.call_soon_threadsafe, context=self._context), Leave(_ORPHAN_S)

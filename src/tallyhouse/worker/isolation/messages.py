@@ -35,6 +35,7 @@ class Leave(Struct, tag=True, array_like=True):
 
 class Loaded(Struct, tag=True, array_like=True):
     label: Label  # of the handler that it has taken for its own
+    read: dict[str, str]  # what its set-up found in each file
 
 
 class KeepsArchive(Struct, tag=True, array_like=True):

@@ -49,6 +49,7 @@ class Isolated:
         self.first: Messages | None = None  # with the process that was given the first task
         self._lifetime, self._warn = lifetime, warn
         self._has_warned = False
+        self._read: dict[str, str] = {}  # what set-up first found in each file
 
     def converse(self) -> "Messages":
         return Messages(self)
@@ -58,6 +59,16 @@ class Isolated:
 
     def close(self, wait_s: float) -> None:
         """Its processes write to the worker's own output."""
+
+    def check_files(self, loaded: Loaded) -> None:
+        """A version's grades must not depend on which process gave them."""
+        version = loaded.label[1]
+        for path, found in loaded.read.items() if version else ():
+            if self._read.setdefault(path, found) != found:
+                raise Unfit(
+                    f"{path} has changed since the worker started, so a new process could grade otherwise as "
+                    f"version {version!r}. Restart the worker, or read it in a hook with per_process=True"
+                )
 
     def is_spent(self, tasks: int, resident_bytes: int) -> bool:
         is_too_large = resident_bytes > (self._lifetime.max_memory or inf)
@@ -123,6 +134,7 @@ class Messages:
         if isinstance(reply, Loaded):
             if objection := labels.objection(reply.label, self._program.plan.position):
                 raise Unfit(objection)
+            self._program.check_files(reply)
             return Note.LOADED
         self._known += self._sent
         self._tasks += 1
