@@ -26,3 +26,9 @@ def test_a_vector_that_cannot_reach_the_leader_is_too_large(value):
 def test_large_tensors_are_taken_in_the_form_of_a_dict():
     tensors = {"a": VECTOR, "b": VECTOR}
     assert th.TensorMean(like=tensors).check(encode_result({"array": tensors, "weight": 2})) is None
+
+
+def test_a_model_is_stored_wherever_it_is_in_the_value():
+    model = th.Weighted({"a": VECTOR[:100_000]}, 2)
+    encoded = encode_result({"loss": 0.5, "inner": {"model": model, "text": "t" * 2000}})
+    assert 2000 < len(encoded) < 3000

@@ -23,7 +23,9 @@ Put = Callable[[Pieces], bytes]  # gives a reference to those bytes
 
 
 def is_model(lowered: Any) -> bool:
-    """Whether it is for a `TensorMean`, whose readers load it anyway. The store is then the quicker way."""
+    """Whether it or a member is for a `TensorMean`, whose readers load it anyway. It is always stored."""
+    if type(lowered) is dict:
+        return len(lowered) <= MAX_FIELDS and any(map(is_model, lowered.values()))
     return type(lowered) is Large and type(lowered.source) is Weighted and _is_tensors(lowered.source.array)
 
 
@@ -61,7 +63,7 @@ def _spill_members(members: dict[str, Any], room_bytes: int, put: Put) -> dict[s
     sizes, members = {name: _size(member) for name, member in members.items()}, dict(members)
     excess = _size(members) - room_bytes
     for name in sorted(sizes, key=lambda name: (_may_be_averaged(members[name], sizes[name]), -sizes[name])):
-        if excess > 0 and sizes[name] > 1024:
+        if (excess > 0 and sizes[name] > 1024) or is_model(members[name]):
             members[name] = _spill(members[name], sizes[name] - excess, put)
             excess -= sizes[name] - _size(members[name])
     return members
