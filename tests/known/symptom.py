@@ -1,4 +1,4 @@
-"""Each test in this folder shows an open bug, which docs/known-issues.md describes.
+"""Each test in this folder shows an open bug, which the README's known issues describe.
 
 A test gives `shows` the bug's own symptom, and then asserts what should happen. Only the symptom is an
 expected failure. A fix makes the test fail as XPASS: move it to the other tests, and take its row out.
