@@ -6,6 +6,7 @@ shard that is over its budget still applies every entry.
 
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.replicated.state import Job, Round
@@ -19,12 +20,13 @@ def definition_bytes(spec: JobSpec) -> int:
     return DEFINITION_COPIES * spec.size_bytes
 
 
+@dataclass(slots=True)
 class HeldBytes:
-    def __init__(self) -> None:
-        self.by_job: dict[int, int] = {}  # of open rounds
-        self.by_team: Counter[str] = Counter()  # likewise
-        self.of_rounds = self.of_definitions = 0
-        self._states: dict[int, int] = {}  # by round
+    by_job: dict[int, int] = field(default_factory=dict)  # of open rounds
+    by_team: Counter[str] = field(default_factory=Counter)  # likewise
+    of_rounds: int = 0
+    of_definitions: int = 0
+    _states: dict[int, int] = field(default_factory=dict)  # by round
 
     @property
     def total(self) -> int:
