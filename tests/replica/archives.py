@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import math
 import random
+from unittest.mock import patch
 
 import msgspec
 
 from tallyhouse.replica.history.archive import Archive
-from tallyhouse.wire.history import HistoryCall, HistoryReply, Record
+from tallyhouse.wire.history import FindStrays, HistoryCall, HistoryReply, Record
 
 
 def key(job, number):
@@ -30,13 +31,20 @@ class Peers:
         self.names = [name for name in shard.nodes if name != me]
         self.is_alone, self.leader, self.starting = not self.names, None, []
 
+    @property
+    def linked(self):
+        """Only those with strays, as if the rest had said that they have none."""
+        return [node for node in self.names if node in self._shard.up and self._shard.up[node].has_strays]
+
     async def ask(self, node, call):
         peer = self._shard.up.get(node)
+        if peer and isinstance(call, FindStrays):
+            return await peer.stray_keys.answer(call)
         return peer and sent(await peer.answer(sent(call, HistoryCall)), HistoryReply)
 
-    async def ask_in_turn(self, call):
+    async def ask_in_turn(self, call, without=()):
         for node in self.names:
-            if reply := await self.ask(node, call):
+            if node not in without and (reply := await self.ask(node, call)):
                 yield reply
 
 
@@ -85,7 +93,9 @@ def in_loop(test):
 
 
 async def everything(archive):
-    return await archive.scan(b"", b"\xff\xff", 10**6, 2**40)
+    """One that is whole gets no help from its peers."""
+    with patch.object(archive._peers, "names", [] if archive.whole else archive._peers.names):
+        return await archive.scan(b"", b"\xff\xff", 10**6, 2**40)
 
 
 def pairs(added):

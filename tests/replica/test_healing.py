@@ -119,7 +119,7 @@ def test_a_peer_is_waited_for_while_its_link_brings_bytes(monkeypatch):
     monkeypatch.setattr(peers, "SILENCE_S", 0.06)
     monkeypatch.setattr(peers.Peers, "names", ["b", "c", "d"])
     links = {(1, "b"): Link(False), (1, "c"): Link(True)}
-    asker = peers.Peers(SimpleNamespace(group=1, mesh=SimpleNamespace(links=links)))
+    asker = peers.Peers(SimpleNamespace(group=1, links=[], mesh=SimpleNamespace(links=links)))
     asyncio.run(asyncio.wait_for(main(), 20))
 
 

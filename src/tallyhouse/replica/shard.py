@@ -104,7 +104,7 @@ from tallyhouse.wire.calls import (
 )
 from tallyhouse.wire.clock import ClockEstimate
 from tallyhouse.wire.disks import DiskRoom, MemoryRoom
-from tallyhouse.wire.history import HistoryCall, ReadLineage, Reinstate
+from tallyhouse.wire.history import FindStrays, HistoryCall, ReadLineage, Reinstate
 from tallyhouse.wire.mesh import IDLE_BEAT_S, Clock
 from tallyhouse.wire.pins import PinCall
 from tallyhouse.wire.transport.link import Link
@@ -120,7 +120,7 @@ log = logging.getLogger(__name__)
 
 class ShardApp(App):
     service: StoredShard
-    calls = ShardCall | HistoryCall | Reinstate | ReadLineage | BackupCall | PinCall
+    calls = ShardCall | HistoryCall | FindStrays | Reinstate | ReadLineage | BackupCall | PinCall
     notices = Routes.notices | Clock | ClockEstimate | DiskRoom | MemoryRoom
 
     def __init__(self, replica: Replica) -> None:
@@ -153,6 +153,7 @@ class ShardApp(App):
         )
         self.archive.sweep_clock, self._current_at = self._sweep_clock, 0.0
         self.archive.is_orphan = lambda record: shard.machine.is_orphan(record) and not shard.is_corrupt
+        self.archive.stray_keys.is_state_in_doubt = lambda: shard.is_corrupt or upgrading.may_differ(shard)
         shard.anchor, shard.recent, self.archive.keeping = self._anchor, RecentSeals(), shard.keeping
         self._confirmer = Confirmer(replica, shard, peers)
         self._reads = Reads(shard, self.archive, shard.recent, self._confirmer)
@@ -273,6 +274,8 @@ class ShardApp(App):
         return await self.answer(link, call)
 
     async def answer(self, link: Link, call: Any) -> Any:
+        if isinstance(call, FindStrays):
+            return await self.archive.stray_keys.answer(call)
         with self.service.while_sound():
             if isinstance(call, HistoryCall | ExportHistory | ReadLineage | AbandonGaps):  # need no leader
                 return await self._answer(call)

@@ -134,6 +134,10 @@ class History:
         with self._lock:
             return spans.gaps(spans.union(self._stored, self._queued), self.head)
 
+    @property
+    def last_stored(self) -> int:
+        return stored[-1][1] - 1 if (stored := self._stored) else 0
+
     def shed(self) -> Spans:
         with self._lock:
             return spans.without(self._shed, spans.union(self._stored, self._queued))
@@ -283,9 +287,14 @@ class History:
         """Store a reply to Copy. A row that it lacks may have been replaced, at any number up to its head."""
         self._absorb(copied, doubted=())
 
-    def distrust(self, seq: int) -> None:
-        """Make a gap of a number whose row should be here and is not."""
-        self._use(lambda file: self._forget(file, seq))
+    def distrust(self, row: Row) -> None:
+        """Make a gap of a peer's row that should be here and is not, unless another has its number."""
+
+        def step(file: HistoryFile) -> None:
+            if file.keys_at([row.seq]).get(row.seq, row.key) == row.key or file.load(row.seq).key == row.key:
+                self._forget(file, row.seq)
+
+        self._use(step)
 
     def scrub(self) -> list[Row]:
         def step(file: HistoryFile) -> list[Row]:
@@ -336,6 +345,11 @@ class History:
 
     def strays(self) -> list[Row]:
         return self._use(lambda file: self._strays.next_rows(file, self._cuts))
+
+    def strays_among(self, keys: list[bytes], with_own: bool) -> list[Row]:
+        """The rows of these keys in the files that are set aside, and perhaps in its own."""
+        own = self._use(lambda file: history_work.rows_of(file, keys)) if with_own else []
+        return own + self._strays.among(keys)
 
     def pass_strays(self, rows: list[Row]) -> None:
         def step(file: HistoryFile) -> None:

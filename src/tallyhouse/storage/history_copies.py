@@ -159,10 +159,14 @@ class Receiver:
 
 
 def _check(file: HistoryFile, seqs: list[int]) -> Iterator[bool]:
-    """Reads these rows against their checksums, and yields after each step."""
+    """Reads these rows against their checksums, looks for their keys, and yields after each step."""
     packs = file.packs.between(seqs[0], seqs[-1] + 1)
     single = sorted(set(seqs).difference(*(pack.seqs for pack in packs)))
     small, read_bytes = file.load_small(single), 0
+    filed = {key: seq for seq, key in file.keys_at(single).items()}
+    filed |= {key: seq for pack in packs for seq, key in enumerate(pack.keys, pack.first)}
+    if file.find_all(list(filed)) != filed:
+        raise Damaged("a row is missing from the key indexes")
     for size_bytes in chain(
         (sum(map(len, file.packs.read(pack).bodies)) for pack in packs if pack.place),
         (len(file.load(seq).body) for seq in single if seq not in small),

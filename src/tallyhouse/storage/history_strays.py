@@ -7,7 +7,7 @@ numbered otherwise. They may be the only copies. replica/history/reinstating.py 
 import itertools
 import logging
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from tallyhouse.consensus.ballot import epoch
@@ -41,6 +41,14 @@ class Strays:
         rows = self._read_aside(cuts) if self.asides else []
         present = file.find_all([row.key for row in rows])
         return [row for row in rows if row.key not in present]
+
+    def among(self, keys: list[bytes]) -> list[Row]:
+        """Of the files that are set aside. Nothing will come back from one that is damaged."""
+        rows = []
+        for aside in self.asides:
+            with suppress(Damaged), closing(HistoryFile(aside, self._owner)) as old:
+                rows += history_work.rows_of(old, keys)
+        return rows
 
     def pass_rows(self, file: HistoryFile, rows: list[Row]) -> None:
         """Those that are still of use have come back through the log, and have replaced themselves."""

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from tallyhouse.storage import spans
+from tallyhouse.storage.history_bodies import LARGE_BYTES
 from tallyhouse.storage.history_database import Damaged
 from tallyhouse.storage.history_file import LAST_SEQ, LOOKUP_KEYS, PAGE_ROWS, HistoryFile
 from tallyhouse.wire.history import (
@@ -108,6 +109,12 @@ def _lookup(file: HistoryFile, call: Lookup) -> tuple[list[Row], list[bytes]]:
             if room_bytes < 0:
                 break
     return rows + orders(file, keys), keys
+
+
+def rows_of(file: HistoryFile, keys: list[bytes]) -> list[Row]:
+    """A large body is left out."""
+    rows = (file.load_for(key, seq) for key, seq in file.find_all(keys).items())
+    return [row if len(row.body) < LARGE_BYTES else replace(row, body=b"") for row in rows]
 
 
 def orders(file: HistoryFile, keys: list[bytes]) -> list[Row]:

@@ -10,6 +10,7 @@ UNWRITABLE = "history cannot be written"  # how that alarm begins
 
 class DiskRoom(Notice):
     free_bytes: int
+    may_have_strays: bool = False  # see replica/history/stray_keys.py
 
 
 @Since(10)

@@ -151,6 +151,12 @@ class Piece(msgspec.Struct, array_like=True):
 HistoryCall = Lookup | ListKeys | Copy | CopyFiles
 
 
+class FindStrays(msgspec.Struct, frozen=True, tag="history.find_strays"):
+    """Its reply is a HistoryReply, whose `keys` are those that the replica surely has no stray of."""
+
+    keys: list[bytes]
+
+
 class Reinstate(msgspec.Struct, frozen=True, tag="history.reinstate"):
     """Asks the leader to log these strays again. Its reply is a number by which they are all stored."""
 

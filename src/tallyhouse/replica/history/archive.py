@@ -2,6 +2,9 @@
 
 A reply speaks for the sequence numbers that its replica holds. An answer is given only when the
 replies in hand, this replica's first, speak between them for every number that could change it.
+
+A row's checksum proves it present. Nothing on one disk proves it absent, since a lost write can leave every
+index as it was before. So an absence takes a peer's word too, for all numbers that a peer in reach holds.
 """
 
 import asyncio
@@ -21,6 +24,7 @@ from tallyhouse.errors import Unavailable
 from tallyhouse.replica.history.growth import Growth
 from tallyhouse.replica.history.healing import Healer
 from tallyhouse.replica.history.peers import Peers
+from tallyhouse.replica.history.stray_keys import StrayKeys
 from tallyhouse.storage import spans
 from tallyhouse.storage.history import MAX_PENDING_BYTES, History
 from tallyhouse.storage.history_file import LOOKUP_KEYS, PAGE_ROWS
@@ -65,6 +69,7 @@ class Archive:
         self._folder, self._peers, self.clock = folder, peers, clock
         self._history = History(folder / f"shard-{group}", owner_of(cluster, group))
         self.healer = Healer(self._history, peers, self._on_disk)
+        self.stray_keys = StrayKeys(self._history, peers, self._on_disk, lambda: (self.keeping(), clock()))
         self._disk = ThreadPoolExecutor(1, "history")
         self._crowded, self._is_piling_up = asyncio.Event(), asyncio.Event()
         self._read_at = -math.inf
@@ -243,6 +248,14 @@ class Archive:
 
     async def get_first(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
         """The bodies of as many of the first keys as one reply holds, and at least one."""
+        strays = await self.stray_keys.among(keys[:LOOKUP_KEYS])
+        bodies = await self.get_numbered(keys, max_bytes, must_exist)
+        if strays and any(body is None and key in strays for key, body in zip(keys, bodies, strict=False)):
+            raise Unavailable("part of this shard's history is being mended")
+        return bodies
+
+    async def get_numbered(self, keys: list[bytes], max_bytes: int, must_exist: bool) -> list[bytes | None]:
+        """Likewise, but a stray counts as absent."""
         keys, rows = await self._look_up(keys, max_bytes, must_exist)
         return [row.body if row else None for row in _live(rows, keys, self.clock(), self.keeping())]
 
@@ -260,29 +273,41 @@ class Archive:
             doubted = must_exist and 0 in seqs and not _cover(replies[1:], head, 0)
             return (not doubted or self._peers.is_alone) and _cover(replies, head, max(min(seqs), 0))
 
-        replies = await self._gather(Lookup(keys, max_bytes), enough)
+        def has_all(own: HistoryReply) -> bool:
+            return {row.key for row in own.rows}.issuperset(own.keys)
+
+        replies = await self._gather(Lookup(keys, max_bytes), enough, has_all)
         rows, now, keys = _newest(replies), self.clock(), _answered(keys, replies)
-        if must_exist and len(replies) > 1:
+        if len(replies) > 1:
             await self._repair(replies[0], list(filter(None, _live(rows, keys, now, self.keeping()))))
         return keys, rows
 
     async def _list(self, start: bytes, end: bytes) -> list[bytes]:
         head = self._history.head
-        replies = await self._gather(ListKeys(start, end, PAGE_ROWS), lambda got: _cover(got, head, 0))
+        call = ListKeys(start, end, PAGE_ROWS)
+        replies = await self._gather(call, lambda got: _cover(got, head, 0), lambda own: False)
         return sorted({key for reply in replies for key in reply.keys})[:PAGE_ROWS]
 
     async def _gather(
-        self, call: HistoryCall, enough: Callable[[list[HistoryReply]], bool]
+        self,
+        call: HistoryCall,
+        enough: Callable[[list[HistoryReply]], bool],
+        has_all: Callable[[HistoryReply], bool],
     ) -> list[HistoryReply]:
-        replies = [await self.answer(call)]
-        if enough(replies):
+        """`has_all` says that a reply calls nothing absent."""
+        replies, stored = [await self.answer(call)], self._history.last_stored
+        if (is_enough := enough(replies)) and has_all(replies[0]):
             return replies
-        async with contextlib.aclosing(self._peers.ask_in_turn(call)) as answers:
+        unfit = self.stray_keys.suspects if is_enough else ()  # to overrule a replica that is whole
+        async with contextlib.aclosing(self._peers.ask_in_turn(call, unfit)) as answers:
             async for reply in answers:
                 if self._history.can_use(reply):
                     replies.append(reply)
-                    if enough(replies):
-                        return replies
+                    is_enough = is_enough or enough(replies)
+                    if is_enough and (has_all(replies[0]) or _cover(replies[1:], stored, 0)):
+                        break
+        if is_enough:
+            return replies
         raise Unavailable("part of this shard's history is on no replica that can be reached now")
 
     async def _repair(self, own: HistoryReply, live: list[Row]) -> None:
@@ -291,7 +316,7 @@ class Archive:
         for row in live:
             if row.key not in own_keys and not spans.gaps(own.held, row.seq, row.seq - 1):
                 with contextlib.suppress(OSError):
-                    await self._on_disk(self._history.distrust, row.seq)
+                    await self._on_disk(self._history.distrust, row)
 
     async def _keep_writing(self) -> None:
         chores_at = 0.0
@@ -374,7 +399,8 @@ def _answered(keys: list[bytes], replies: list[HistoryReply]) -> list[bytes]:
 
 
 def _newest(replies: list[HistoryReply]) -> dict[bytes, Row]:
-    rows = sorted((row for reply in replies for row in reply.rows), key=attrgetter("seq"))
+    """This replica's own wins a tie."""
+    rows = sorted((row for reply in reversed(replies) for row in reply.rows), key=attrgetter("seq"))
     return {row.key: row for row in rows}
 
 

@@ -22,7 +22,7 @@ class Disks:
     def __init__(self, node: str, archive: Archive) -> None:
         self._node, self._archive = node, archive
         self._heard: dict[Link, int] = {}  # free bytes
-        self._told: dict[Link, int] = {}  # in steps
+        self._told: dict[Link, tuple[int, bool]] = {}  # in steps, and whether it may have strays
         self._scarce: tuple[float, str] = math.inf, ""  # free bytes and a node. A majority has no more.
 
     @property
@@ -59,13 +59,15 @@ class Disks:
 
     def hear(self, link: Link, room: DiskRoom) -> None:
         self._heard[link] = room.free_bytes
+        self._archive.stray_keys.hear(link, room.may_have_strays)
 
     def tell(self, peers: list[Link]) -> None:
-        steps = int(math.log(self._archive.free_bytes + 1, STEP))
+        room = DiskRoom(self._archive.free_bytes, self._archive.stray_keys.may_have_any)
+        news = int(math.log(room.free_bytes + 1, STEP)), room.may_have_strays
         for link in peers:
-            if self._told.get(link) != steps:
-                link.send(DiskRoom(self._archive.free_bytes))
-        self._told = dict.fromkeys(peers, steps)
+            if self._told.get(link) != news:
+                link.send(room)
+        self._told = dict.fromkeys(peers, news)
 
     def _free(self) -> dict[str, int]:
         self._heard = {link: free for link, free in self._heard.items() if link.open}

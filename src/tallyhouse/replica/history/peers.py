@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Collection
 from time import monotonic
 
 from tallyhouse.errors import TallyhouseError
 from tallyhouse.replica.app import Replica
-from tallyhouse.wire.history import HistoryCall, HistoryReply
+from tallyhouse.wire.history import FindStrays, HistoryCall, HistoryReply
 from tallyhouse.wire.transport.link import Link
 
 SILENCE_S = 1.0  # of its link, after which a reader stops waiting for a peer
@@ -51,15 +51,22 @@ class Peers:
     def link(self, node: str | None) -> Link | None:
         return self._replica.mesh.links.get((self._replica.group, node)) if node else None
 
-    async def ask(self, node: str, call: HistoryCall) -> HistoryReply | None:
+    @property
+    def linked(self) -> list[str]:
+        return list(filter(self.link, self.names))
+
+    async def ask(self, node: str, call: HistoryCall | FindStrays) -> HistoryReply | None:
         """Its reply, however slowly that comes, or None if it has no link. A silent link soon closes."""
         if (link := self.link(node)) is None:
             return None
         return await _ask(link, call)
 
-    async def ask_in_turn(self, call: HistoryCall) -> AsyncGenerator[HistoryReply, None]:
+    async def ask_in_turn(
+        self, call: HistoryCall, without: Collection[str] = ()
+    ) -> AsyncGenerator[HistoryReply, None]:
         """Their replies, for a reader. A slow peer is not waited for alone, nor a silent one for long."""
-        unasked = list(filter(None, map(self.link, self.names)))
+        nodes = sorted(self.names, key=lambda node: self.silent_s(node) > SILENCE_S / 2)
+        unasked = list(filter(None, map(self.link, (node for node in nodes if node not in without))))
         asking: dict[asyncio.Task[HistoryReply], Link] = {}
         try:
             while unasked or asking:
@@ -82,7 +89,7 @@ def _is_silent(link: Link) -> bool:
     return monotonic() - link.heard >= SILENCE_S / 2
 
 
-async def _ask(link: Link, call: HistoryCall) -> HistoryReply:
+async def _ask(link: Link, call: HistoryCall | FindStrays) -> HistoryReply:
     """A call that fails is evidence of nothing."""
     with contextlib.suppress(TallyhouseError):
         reply: HistoryReply = await link.call(call, HistoryReply)

@@ -96,7 +96,8 @@ class Reinstater:
         if not records.is_key(record.key):
             return False
         job = records.job_of(record.key) or 0
-        [body] = await self._archive.get([records.seal_key(job, records.round_of(record) or 0)])
+        seal_key = records.seal_key(job, records.round_of(record) or 0)
+        [body] = await self._archive.get_numbered([seal_key], 0, must_exist=False)
         if body is None:
             return False
         key = records.seal_decoder.decode(body).key

@@ -35,6 +35,11 @@ def is_due(shard: Shard) -> bool:
     return _format_of(shard) <= max(FORMATS)
 
 
+def may_differ(shard: Shard) -> bool:
+    """Until its first entry of a later format, which compares it with its leader's."""
+    return shard.machine.migrated_to <= max(FORMATS) and _format_of(shard) in FORMATS
+
+
 def _format_of(shard: Shard) -> int:
     return shard.review.last_format or shard.machine.jobs.format
 
