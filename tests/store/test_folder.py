@@ -1,6 +1,7 @@
 import asyncio
 import shutil
 import time
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 from urllib.parse import parse_qsl, urlsplit
@@ -13,6 +14,7 @@ from tallyhouse.errors import Forbidden, Invalid, TooLarge, Unavailable
 from tallyhouse.store import sweeper
 from tallyhouse.store.backend import URL_S
 from tallyhouse.store.folder import Folder
+from tallyhouse.store.moving import copy_missing
 
 GIB = 1024 * limits.MIB
 ID = "ab" * 16
@@ -31,6 +33,39 @@ def test_a_folder_that_no_other_node_uses_is_out_of_reach(tmp_path):
         first.open(f"1/1/{ID}")
     asyncio.run(second.check("ab"))
     asyncio.run(first.check("ab"))
+
+
+def test_of_two_machines_with_folders_of_their_own_only_the_one_with_most_nodes_uses_its(tmp_path):
+    folders = {node: folder_at(tmp_path / ("one" if node in "ab" else "two"), node) for node in "abcde"}
+    for name in "one", "two":
+        (tmp_path / name).mkdir()
+    for folder in folders.values():
+        with suppress(Unavailable):
+            asyncio.run(folder.check("abcde"))
+    asyncio.run(folders["c"].check("abcde"))
+    with pytest.raises(Unavailable, match="not shared with c, d, e"):
+        asyncio.run(folders["a"].check("abcde"))
+
+
+def test_a_copy_of_a_folder_on_each_machine_is_not_taken_for_a_shared_one(tmp_path):
+    (old := tmp_path / "old").mkdir()
+    for node in "abc":
+        with suppress(Unavailable):
+            asyncio.run(Folder(str(old), "cluster", node, b"secret", "/old").check("abc"))
+    shutil.copytree(old, tmp_path / "new")
+    with pytest.raises(Unavailable, match="mount it on all"):
+        asyncio.run(Folder(str(tmp_path / "new"), "cluster", "a", b"secret", "/new").check("abc"))
+
+
+def test_a_move_copies_only_the_objects_that_the_new_store_lacks(tmp_path):
+    old, new = folder_at(tmp_path / "old"), folder_at(tmp_path / "new")
+    for name in "old", "new":
+        (tmp_path / name).mkdir()
+    for path in f"1/2/{ID}", f"2/3/{ID}", f"2/3/{ID}.draft":
+        old.write(path, [b"data"])
+    new.write(f"1/2/{ID}", [b"data"])
+    assert asyncio.run(copy_missing(old, new, [1, 2])) == 1
+    assert [path.read_bytes() for path in tmp_path.glob("new/cluster/*/*/*")] == [b"data"] * 2
 
 
 @pytest.mark.parametrize(("total", "free", "room"), [(100 * GIB, 2 * GIB, GIB), (1000, 500, 400)])

@@ -1,8 +1,11 @@
 """Real nodes, with a folder and with S3."""
 
+import asyncio
 import os
+import shutil
 import socket
 from contextlib import contextmanager, suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -15,6 +18,9 @@ from tallyhouse.config.profile import load_profile
 from tallyhouse.config.store import BESIDE_NODES
 from tallyhouse.errors import Expired, NotFound, TooLarge, Unauthorized, Unavailable
 from tallyhouse.node.local import LocalCluster
+from tallyhouse.store.moving import copy_missing
+from tallyhouse.store.opening import open_for_copying
+from tallyhouse.store.tenancy import Tenancy, check_followed
 from tallyhouse.transfers.store import Nodes
 from tallyhouse.wire import objects
 from tallyhouse.wire.objects import Reference
@@ -299,6 +305,44 @@ def test_a_running_cluster_is_given_a_store(tmp_path):
         soon(lambda: caller.send("GET", caller.url_of(reference)) == (200, b"data"))
 
 
+def test_a_bare_mount_point_is_an_outage_even_for_one_node_that_restarts(tmp_path):
+    store = tmp_path / "store"
+    with running(tmp_path / "cluster", str(store), nodes=1) as (cluster, client):
+        job = job_of(client, "job", 1, **PLAIN)
+        reference = Caller(cluster, job).upload(b"data")
+        soon(cluster.config("a").store_tenancy.exists)
+        cluster.stop()
+        store.rename(tmp_path / "disk"), store.mkdir()
+        cluster.start()
+        soon(lambda: "has lost its mark" in status_of(cluster)["store_alarm"])
+        caller = Caller(cluster, job)
+        with pytest.raises(Unavailable):
+            caller.begin(b"more")
+        store.rmdir(), (tmp_path / "disk").rename(store)
+        soon(lambda: caller.send("GET", caller.url_of(reference)) == (200, b"data"))
+
+
+def test_a_store_that_the_cluster_was_founded_with_moves_with_what_came_after_its_copy(tmp_path):
+    old, new = tmp_path / "old", tmp_path / "new"
+    with running(tmp_path / "cluster", str(old), nodes=1) as (cluster, client):
+        caller = Caller(cluster, job_of(client, "job", 1, **PLAIN))
+        caller.upload(b"before")
+        shutil.copytree(old, new)
+        reference = caller.upload(b"after")
+        move = "cluster", "set", "--profile", cluster.profile("admin"), "--store", new, "--store-moved"
+        assert "Copied 1 object" in run(*move)
+        shutil.rmtree(old)
+        soon(lambda: caller.send("GET", caller.url_of(reference)) == (200, b"after"))
+
+
+def test_a_node_with_its_own_name_for_a_store_that_has_moved_has_an_alarm():
+    config, last = SimpleNamespace(name="a", settings=SimpleNamespace(store="/mnt")), Tenancy("/old", "/mnt")
+    check_followed(config, last, last)
+    check_followed(config, last, Tenancy("/new", "/other"))
+    with pytest.raises(Unavailable, match="still names /mnt"):
+        check_followed(config, last, Tenancy("/new", "/mnt"))
+
+
 def test_a_follower_reads_its_sources_objects_and_keeps_them_past_its_seals(shared):
     cluster, client = shared
     source, other = (job_of(client, name, 1, keep=3, **PLAIN) for name in ("source", "unrelated"))
@@ -333,3 +377,21 @@ def test_a_trim_removes_the_objects_of_its_rounds_and_no_others(shared):
     run("job", "trim", "trimmed", "--before-round", 2, "--yes", "--profile", cluster.profile("admin"))
     soon(lambda: caller.read(old) is None)
     assert [caller.read(both), caller.read(new)] == [b"both", b"new"]
+
+
+def test_objects_move_to_a_bucket_and_back(tmp_path, s3):
+    for name in "first", "last":
+        (tmp_path / name).mkdir()
+    first, bucket, last = (
+        open_for_copying(str(each), "c") for each in (tmp_path / "first", s3.url, tmp_path / "last")
+    )
+    first.write(path := f"1/2/{'ab' * 16}", [DATA])
+    assert [asyncio.run(copy_missing(*pair, [1])) for pair in [(first, bucket), (bucket, last)] * 2] == [
+        1,
+        1,
+        0,
+        0,
+    ]
+    assert b"".join(last.read(path)) == DATA
+    with pytest.raises(NotFound):
+        bucket.read("1/2/absent")

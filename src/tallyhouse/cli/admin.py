@@ -7,6 +7,7 @@ import shlex
 import shutil
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from types import NoneType
 from typing import Any, get_args
@@ -400,13 +401,24 @@ def set_settings(
     if not (told or store):
         raise Invalid("nothing to change: give a setting such as --team-max-bytes 200G")
     if store:
-        present = _call(profile, api.ReadView(), View).store
-        make_folder("" if present else store)
-        _call(profile, api.SetStore(store=store, instead_of=present if store_moved else ""))
+        _set_store(profile, store, store_moved)
         click.echo(describe_store(store))
     if told:
         _change_view(load_profile(profile), change)
         click.echo("\n".join(told))
+
+
+def _set_store(profile: str | None, store: str, is_moved: bool) -> None:
+    view = _call(profile, api.ReadView(), View)
+    switch = partial(_call, profile, api.SetStore(store=store, instead_of=view.store if is_moved else ""))
+    if is_moved and view.store not in ("", store):
+        from tallyhouse.cli.store_move import move
+
+        seen = _call(profile, api.ReadStatus(), api.Status)
+        move([view.store, seen.store], store, seen.cluster, range(1, len(view.groups)), switch)
+    else:
+        make_folder("" if view.store else store)
+        switch()
 
 
 def _replace_after_s(text: str) -> float:

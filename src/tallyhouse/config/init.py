@@ -68,7 +68,7 @@ def init_cluster(
         cluster=secrets.token_hex(8),
         gateways=_gateways(gateways),
         tls=uses_tls(tls, nodes.values()) or tls,
-        store=store,
+        first_store=store,
         gateway_only=list(gateway_only),
         fixed_shards=shards is not None and not may_grow,
         groups=groups,

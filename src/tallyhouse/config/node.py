@@ -51,6 +51,7 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
     tls_cert: str = "node.pem"
     tls_key: str = "node.key"
     store: str = ""  # it wins over the view's, since a folder may be mounted elsewhere on each node
+    first_store: str = ""  # the cluster's, when it was founded
     gateway_only: list[str] = []
     fixed_shards: bool = False  # their number was asked for, so new nodes do not raise it
     groups: Annotated[list[list[str]], Meta(min_length=2, max_length=MAX_SHARDS + 1)]
@@ -65,8 +66,8 @@ class NodeSettings(Struct, forbid_unknown_fields=True, omit_defaults=True, kw_on
             check_zone(name, zone)
         if self.listen is not None:
             check_address("listen", self.listen)
-        if self.store:
-            check_store(self.store)
+        for store in filter(None, (self.store, self.first_store)):
+            check_store(store)
         members = [name for group in self.groups for name in group]
         named = {"name": [self.name], "gateway_only": self.gateway_only, "groups": members}
         for key, names in (*named.items(), ("zones", list(self.zones))):
@@ -134,7 +135,7 @@ class NodeConfig:
             for name, address in settings.nodes.items()
         }
         shards = len(settings.groups) - 1 if settings.fixed_shards else None
-        return View(0, nodes, settings.groups, shards=shards, store=settings.store)
+        return View(0, nodes, settings.groups, shards=shards, store=settings.first_store)
 
     def save_view(self, view: View) -> None:
         fields = msgspec.json.encode(as_of(view, view.formats.shard or NEWEST))[:-1]
@@ -180,6 +181,10 @@ class NodeConfig:
     def store_alarm(self) -> Path:
         """It says why the store is out of this node's reach, or is empty."""
         return self.data / "store-alarm"
+
+    @property
+    def store_tenancy(self) -> Path:
+        return self.data / "store-tenancy.json"
 
     def read_store_alarm(self) -> str:
         try:

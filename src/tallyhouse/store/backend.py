@@ -1,6 +1,6 @@
 """What a bucket and a folder have in common. Each call raises Unavailable in an outage."""
 
-from collections.abc import AsyncIterator, Collection, Iterable
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator
 from typing import NamedTuple, Protocol
 
 from tallyhouse.errors import NotFound
@@ -24,8 +24,8 @@ class Listed(NamedTuple):
 
 
 class Backend(Protocol):
-    async def check(self, nodes: Collection[str]) -> None:
-        """That it is in reach. `nodes` are the cluster's."""
+    async def check(self, members: Collection[str]) -> None:
+        """That it is in reach, and is the one that most of these nodes use."""
 
     async def check_room(self, size: int) -> None:
         """TooLarge if it is known to have too little."""
@@ -45,8 +45,11 @@ class Backend(Protocol):
 
     async def delete(self, paths: list[str]) -> None: ...
 
+    def read(self, path: str) -> Iterator[bytes]:
+        """It blocks, and is for a move. NotFound comes before any piece."""
+
     def write(self, path: str, pieces: Iterable[bytes]) -> None:
-        """It blocks, and is for a restore."""
+        """It blocks, and is for a restore or a move."""
 
 
 def folder_of(shard: int, job: int) -> str:

@@ -14,7 +14,7 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import from_url
 
-from tallyhouse.errors import Invalid, Unavailable
+from tallyhouse.errors import Invalid, NotFound, Unavailable
 from tallyhouse.store.backend import DRAFT, URL_S, Listed, check_whole, folder_of
 
 COPY_S = 300  # for the largest object
@@ -58,7 +58,7 @@ class Bucket:
         self._name, self._headers = store, _HEADERS.get(urlsplit(store).scheme, {})
         self._store, self._prefix = open_bucket(store, COPY_S), prefix_in(store, cluster)
 
-    async def check(self, nodes: Collection[str]) -> None:
+    async def check(self, members: Collection[str]) -> None:
         await self.jobs(0)
 
     async def check_room(self, size: int) -> None:
@@ -98,6 +98,15 @@ class Bucket:
     async def delete(self, paths: list[str]) -> None:
         with in_reach(self._name), suppress(FileNotFoundError):
             await obstore.delete_async(self._store, [self._prefix + path for path in paths])
+
+    def read(self, path: str) -> Iterator[bytes]:
+        with in_reach(self._name), suppress(FileNotFoundError):
+            return self._pieces_of(obstore.get(self._store, self._prefix + path))
+        raise NotFound(f"the object {path} is not in the store")
+
+    def _pieces_of(self, reply: Iterable[Any]) -> Iterator[bytes]:
+        with in_reach(self._name):
+            yield from map(bytes, reply)
 
     def write(self, path: str, pieces: Iterable[bytes]) -> None:
         with in_reach(self._name), obstore.open_writer(self._store, self._prefix + path) as writer:

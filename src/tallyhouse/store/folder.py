@@ -4,12 +4,13 @@ A file gets its name only when it is whole and synced, and never replaces anothe
 """
 
 import asyncio
+import hashlib
 import hmac
 import os
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Collection, Generator, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Generator, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from itertools import islice
@@ -62,14 +63,17 @@ class Draft:
 
 
 class Folder:
-    def __init__(self, store: str, cluster: str, node: str, secret: bytes) -> None:
+    def __init__(self, store: str, cluster: str, node: str, secret: bytes, name: str = "") -> None:
+        """`name` is the cluster's for the store. A copy that is given another has no marks that count."""
+        self.has_marked = False  # this node has used the store, so it never makes its mark again
+        self.members: Collection[str] = ()  # most of whom must use the same folder
         self._root, self._own, self._node = Path(store), Path(store, cluster), node
+        self._marks = self._own / f"nodes-{hashlib.sha256(name.encode()).hexdigest()[:8]}"
         self._key = hmac.digest(secret, b"objects", "sha256")
         self._threads = ThreadPoolExecutor(THREADS, "folder")
-        self._nodes: Collection[str] = ()
 
-    async def check(self, nodes: Collection[str]) -> None:
-        self._nodes = nodes
+    async def check(self, members: Collection[str]) -> None:
+        self.members = members
         await self.in_reach(self._check)
 
     async def check_room(self, size: int) -> None:
@@ -94,6 +98,12 @@ class Folder:
 
     async def delete(self, paths: list[str]) -> None:
         await self.in_reach(self._delete, paths)
+
+    def read(self, path: str) -> Iterator[bytes]:
+        try:
+            return _pieces_of((self._own / path).open("rb"))
+        except FileNotFoundError:
+            raise NotFound(f"the object {path} is not in the store") from None
 
     def write(self, path: str, pieces: Iterable[bytes]) -> None:
         Draft(self._own / path, self._root).finish(pieces)
@@ -136,13 +146,23 @@ class Folder:
         return Unavailable(f"node {self._node} cannot use the store {self._root}: {error.strerror}")
 
     def _check(self) -> None:
-        """Each node leaves a mark. One that sees no other's has its own folder, or a bare mount point."""
-        marks = self._own / "nodes"
-        for folder in () if (marks / self._node).is_dir() else (self._own, marks, marks / self._node):
-            folder.mkdir(mode=0o700, exist_ok=True)
-            sync_path(folder.parent)
-        if len(self._nodes) > 1 and os.listdir(marks) == [self._node]:
-            raise Unavailable(f"no other node uses node {self._node}'s folder {self._root}; mount it on all")
+        """Each node leaves a mark. Only one folder can have those of most members."""
+        mark = self._marks / self._node
+        if not mark.is_dir():
+            if self.has_marked:
+                raise Unavailable(
+                    f"node {self._node} cannot use the store {self._root}, which has lost its mark; mount it "
+                    f"again. If this really is the store, make the folder {mark}"
+                )
+            for folder in self._own, self._marks, mark:
+                folder.mkdir(mode=0o700, exist_ok=True)
+                sync_path(folder.parent)
+        if 2 * len(absent := set(self.members).difference(os.listdir(self._marks))) >= len(self.members) > 0:
+            raise Unavailable(
+                f"node {self._node}'s folder {self._root} is not shared with {', '.join(sorted(absent))}; "
+                "mount it on all"
+            )
+        self.has_marked = True
 
     def _check_room(self, size: int) -> None:
         self._check()
@@ -181,6 +201,12 @@ class Folder:
 
     def _signature(self, *claims: str) -> str:
         return hmac.digest(self._key, repr(claims).encode(), "sha256").hex()
+
+
+def _pieces_of(file: BinaryIO) -> Iterator[bytes]:
+    with file:
+        while piece := file.read(limits.MIB):
+            yield piece
 
 
 def _files_in(folder: Path) -> Generator[Listed, None, None]:

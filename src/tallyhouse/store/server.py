@@ -17,13 +17,14 @@ from tallyhouse.config.node import NodeConfig
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Invalid, NotFound, TallyhouseError, TooLarge, Unavailable
 from tallyhouse.front.router import Router
-from tallyhouse.model.view import STORE_PORT
-from tallyhouse.store import transfers
+from tallyhouse.model.view import CATALOG, STORE_PORT
+from tallyhouse.store import tenancy, transfers
 from tallyhouse.store.backend import Backend
 from tallyhouse.store.calls import Calls, ObjectCall
 from tallyhouse.store.folder import ROUTE, Folder
 from tallyhouse.store.opening import open_store
 from tallyhouse.store.sweeper import Sweeper
+from tallyhouse.store.tenancy import Tenancy
 from tallyhouse.web.connection import GREET_S, IDLE_S, STRANGERS, Connection, Connections
 from tallyhouse.web.replies import HEADERS, JSON, refusal
 from tallyhouse.wire import objects
@@ -52,7 +53,8 @@ class Server:
     def __init__(self, config: NodeConfig) -> None:
         self._config, self._router = config, Router(Mesh(config, "front"))
         self._mesh = self._router.mesh
-        self._store = ""
+        self._store = Tenancy("", "")
+        self._last = tenancy.remembered(config)
         self._opened: tuple[Backend, Calls] | None = None
         self._alarm: str | None = None
 
@@ -73,14 +75,31 @@ class Server:
                 await next_beat(CHECK_S)
 
     def _open(self) -> tuple[Backend, Calls]:
-        if not self._store and self._config.store(self._config.view()):
+        if not self._opened and self._config.store(self._config.view()):
             self._mesh.learn(self._config.view())
         if not (store := self._config.store(self._mesh.view)):
             raise TooLarge(NO_STORE)
-        if self._opened is None or store != self._store:
-            backend = open_store(self._config, store)
-            self._store, self._opened = store, (backend, Calls(self._router, backend))
+        wanted = Tenancy(self._mesh.view.store, store)
+        tenancy.check_followed(self._config, self._last, wanted)
+        if self._opened is None or wanted != self._store:
+            backend = open_store(self._config, store, wanted.name)
+            if isinstance(backend, Folder):
+                backend.has_marked, backend.members = wanted == self._last, self._members
+            self._store, self._opened = wanted, (backend, Calls(self._router, backend))
         return self._opened
+
+    @property
+    def _members(self) -> list[str]:
+        """The catalog's, since a node that was added need never have started."""
+        return self._mesh.view.groups[CATALOG]
+
+    async def _check_store(self) -> None:
+        backend, used = self._open()[0], self._store
+        await backend.check(self._members)
+        if used != self._last:
+            with suppress(OSError):
+                await asyncio.to_thread(tenancy.remember, self._config, used)
+                self._last = used
 
     async def _sweep(self) -> None:
         sweeper = Sweeper(self._router)
@@ -92,10 +111,10 @@ class Server:
     async def _check(self) -> None:
         try:
             async with asyncio.timeout(SILENT_S):
-                await self._open()[0].check(self._mesh.view.nodes)
+                await self._check_store()
             alarm = ""
         except TimeoutError:
-            alarm = f"the store {self._store} has not answered for {SILENT_S:g} s"
+            alarm = f"the store {self._store.place} has not answered for {SILENT_S:g} s"
         except TallyhouseError as error:
             alarm = str(error)
         if self._alarm is None or bool(alarm) != bool(self._alarm):
@@ -149,7 +168,7 @@ class Server:
         connection.cut_in(CALL_S)
         backend, calls = self._open()
         if self._alarm and kind is objects.Upload:  # or each attempt in an outage would lease a name
-            await backend.check(self._mesh.view.nodes)
+            await backend.check(self._members)
         reply = await calls.answer(self._config.authorize(token, self._mesh.view), call)
         media = JSON if codec is msgspec.json else "application/msgpack"
         return web.Response(body=codec.encode(reply), headers={**HEADERS, "Content-Type": media})
