@@ -1,6 +1,7 @@
 """One job's values must not use up the room in which a gateway holds every job's."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 from tallyhouse.aggregates import Collect
 from tallyhouse.gateway import results, room
@@ -54,6 +55,49 @@ def test_any_more_are_refused_for_good_and_no_worker_is_sent_away(monkeypatch):
     assert len(refused) >= 30 and not rejections(bench)
     sheets = bench.shards[1].machine.sheets
     assert all(Code.LATE_SHARE.to_bytes(4, "little") in bytes(sheets[key].cells) for key in refused)
+
+
+def with_a_flood(monkeypatch, deadline, is_known=True):
+    """Thirty values wait at gateway a for grants that never come."""
+    shrink_room(monkeypatch)
+    monkeypatch.setattr(room, "CROWDED_BYTES", 1 << 30)
+    monkeypatch.setattr(results, "REPORT_BYTES", 0)
+    monkeypatch.setattr(Grants, "give", lambda *arguments: None)
+    bench = Bench(aggregate=Collect(), fanout=1, deadline=deadline)
+    [worker] = bench.hire("a", value=VALUE, slots=64)
+    bench.submit(30)
+    bench.run(1)
+    session = bench.nodes["a"].gateway.sessions[1]
+    if not is_known:
+        monkeypatch.setattr(session.results, "_assignments", SimpleNamespace(open={}, answered={}))
+    for task in worker.tasks:
+        worker.answer(task)
+    return bench, worker, session.results
+
+
+def test_late_values_past_the_share_are_refused_without_being_sent(monkeypatch):
+    bench, worker, queue = with_a_flood(monkeypatch, deadline=0.5)
+    bench.run(1)
+    assert Counter(task.outcome for task in worker.tasks) == {Code.LATE_SHARE: 25, 0: 5}
+    assert queue.blob_bytes < 6 * len(VALUE)
+
+
+def test_a_fresh_value_that_its_gateway_takes_for_late_is_not_refused_with_them(monkeypatch):
+    bench, worker, _ = with_a_flood(monkeypatch, deadline=60, is_known=False)
+    bench.run(1)
+    assert not any(task.outcome for task in worker.tasks)
+    monkeypatch.undo()
+    bench.run(3)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 30
+
+
+def test_the_values_of_a_worker_that_has_gone_take_no_room(monkeypatch):
+    bench, worker, queue = with_a_flood(monkeypatch, deadline=60)
+    bench.run(0.5)
+    assert queue.blob_bytes > 30 * len(VALUE)
+    worker.hang_up()
+    bench.run(0.5)
+    assert not queue.blob_bytes
 
 
 def crowd(bench):

@@ -6,7 +6,7 @@ carries only a little without a grant, and the rest waits here, where jobs take 
 """
 
 from collections import deque
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 
 import numpy as np
 
@@ -64,6 +64,26 @@ class Backlog:
                 jobs.extend([job] if job in self._jobs else [])
                 yield chunk
 
+    def take_excess(self, job: int, kept_bytes: int, open_rounds: Container[int]) -> Iterator[Batch]:
+        """Chunks of the job's late work, the oldest rounds' first, until it has no more than that."""
+        late = sorted(key for key in self._jobs.get(job, ()) if key not in open_rounds)
+        excess = sum(map(self._bytes.__getitem__, late)) - kept_bytes
+        for key in late:
+            while excess > 0 and key in self._bytes:
+                excess -= blob_bytes(chunk := self._pop(key))
+                yield chunk
+
+    def keep_only(self, kept: Callable[[Batch], Batch]) -> None:
+        """What that leaves of each chunk."""
+        for job, rounds in list(self._jobs.items()):
+            for key, chunks in list(rounds.items()):
+                rounds[key] = deque(chunk for chunk in map(kept, chunks) if len(chunk[0]))
+                self._bytes[key] = sum(map(blob_bytes, rounds[key]))
+                if not rounds[key]:
+                    del rounds[key], self._bytes[key]
+            if not rounds:
+                del self._jobs[job]
+
     def take_all(self) -> list[Batch]:
         jobs, self._jobs, self._bytes = self._jobs, {}, {}
         return [chunk for rounds in jobs.values() for chunks in rounds.values() for chunk in chunks]
@@ -88,6 +108,13 @@ class Backlog:
         if rounds:
             self._jobs[job_of(key)] = rounds
         return chunk
+
+
+def without_values(batch: Batch) -> Batch:
+    """Errors keep their text. The leader can only refuse such a row, or ask for it again."""
+    rows, blobs = batch
+    bare = set(rows["word"][rows["kind"] == BLOB].tolist())
+    return rows, [b"" if place in bare else blob for place, blob in enumerate(blobs)]
 
 
 def sizes_of(batch: Batch) -> Column:

@@ -3,12 +3,13 @@
 A gateway cannot refuse a result, since a refusal must be logged. It has three remedies, the mildest first:
 
 1. It names to the shard each job with more late values than its next round could take, or than its share.
-   The leader refuses those of them that would otherwise wait. It also names each job with more fresh values
-   than one round can take, and that job starts no round until they have been logged.
+   The leader refuses those of them that would otherwise wait, and those past the share without their bytes.
+   It also names each job with more fresh values than one round can take, and that job starts no round until
+   they have been logged.
 2. Past CROWDED_BYTES it disconnects workers that send large values for a job that holds over its share.
 3. Past FULL_BYTES it does so for any job.
 
-A worker that is disconnected keeps its results, and has a grace.
+A worker that is disconnected keeps its results, and has a grace. Their room here is freed.
 """
 
 from collections import Counter
@@ -39,6 +40,8 @@ class Room:
         return self._over_share if self.held_bytes > CROWDED_BYTES else []
 
     def review(self, queues: Sequence[ResultQueue], other_bytes: int) -> None:
+        for queue in queues if self.held_bytes > SHARED_BYTES else ():
+            queue.forget_leavers()
         self.held_bytes = other_bytes + sum(queue.blob_bytes for queue in queues)
         held, late = Counter[int](), [Counter[int]() for _ in queues]
         if self.held_bytes > LATE_BYTES:
@@ -48,7 +51,7 @@ class Room:
         self._over_share = [job for job, size in held.items() if size > share]
         late_share = min(LATE_BYTES, _share([size for jobs in late for size in jobs.values()]))
         for queue, its_late in zip(queues, late, strict=True):
-            queue.cannot_wait = [job for job, size in its_late.items() if size > late_share]
+            queue.limit_late([job for job, size in its_late.items() if size > late_share], late_share)
         fresh = held - sum(late, Counter[int]())
         backed_up = [job for job, size in fresh.items() if size > FRESH_BYTES]
         for queue in queues:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from tallyhouse.aggregates import Aggregate
 from tallyhouse.model.job import ANY_VERSION
-from tallyhouse.model.outcome import Code
+from tallyhouse.model.outcome import FIRST_CODE, Code
 from tallyhouse.rounds.leading.closing import _verdicts
 from tallyhouse.rounds.leading.closing.allowance import Allowance, Stopwatch
 from tallyhouse.rounds.replicated.machine import Machine
@@ -54,7 +54,16 @@ def decide(
         job = machine.jobs.get(job_of(key))
         return Code.RETIRED if job is None or key & 0xFFFFFFFF <= job.retired else Code.UNKNOWN
 
+    def judge_bare(key: int) -> int:
+        """For a value that its gateway has kept back, as late work past its job's share there."""
+        if not (origin := machine.rounds[key]).sealed:
+            return Code.AGAIN
+        goes = Code.TOO_OLD if clock > origin.expires else route(key)
+        return goes if goes >= FIRST_CODE else Code.LATE_SHARE
+
     def judge(key: int, blob: bytes) -> int:
+        if not blob and job_of(key) in cannot_wait:
+            return judge_bare(key)
         if not allowance.has_time(job_of(key)):
             return Code.AGAIN
         began = stopwatch()
