@@ -157,6 +157,8 @@ class Machine(ShardState):
         for job_id in filter(self.jobs.__contains__, entry.past_budget):
             self.jobs[job_id].past_budget = entry.past_budget[job_id]
         self._retire_due()
+        if self.names.owed:
+            self._store_names(self.names.next_page(self.clock))
         self.names.age(self.clock, next((r.started for r in self.open.values()), math.inf))
         if entry.format > 6:
             self.trace = agreement.traced(self, answers, self.records[stored_before:])
@@ -370,7 +372,7 @@ class Machine(ShardState):
             return error
         spec = job.spec
         keep = spec.deadline + min(spec.contributors_kept_s, spec.keep or math.inf)
-        self._store_names(self.names.keep_for(keep, self.clock))
+        self._store_names(self.names.keep_for(keep, self.clock, self.jobs.format))
         if job.state == "deleted":
             heapq.heappush(self.retiring, (self.clock + records.OUTCOME_MEMORY_S, round_key(job.id, 0)))
             if self.jobs.format > 3 and self.jobs.unretired[job.id]:

@@ -1,10 +1,14 @@
 """Workers' names. Rows carry only ids, so gateways tell a shard each name now and then."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
+from tallyhouse.formats.older import Since
 from tallyhouse.wire.mesh import RETELL_S
 
 GENERATION_S = 2.5 * RETELL_S
+PAGE_NAMES = 500  # that one entry stores again
 
 
 class Names(Struct, array_like=True):
@@ -14,6 +18,7 @@ class Names(Struct, array_like=True):
     older: dict[int, tuple[str, float]] = {}
     turned: float = 0.0
     keep: float = 0.0  # the longest that any job has needed a name after its contribution
+    owed: Annotated[list[int], Since(10)] = []  # workers whose names later entries are to store again
 
     def get(self, worker: int) -> tuple[str, float]:
         return self.newer.get(worker) or self.older.get(worker) or (f"{worker:016x}", 0.0)
@@ -45,17 +50,26 @@ class Names(Struct, array_like=True):
             self.older.pop(worker, None)
         return store
 
-    def keep_for(self, seconds: float, clock: float) -> list[tuple[int, str, float]]:
+    def keep_for(self, seconds: float, clock: float, version: int) -> list[tuple[int, str, float]]:
         if seconds <= self.keep:
             return []
         self.keep = seconds
-        return self.retell(clock)
+        return self.retell(clock, version)
 
-    def retell(self, clock: float) -> list[tuple[int, str, float]]:
+    def retell(self, clock: float, version: int) -> list[tuple[int, str, float]]:
+        """There may be a million, so from format 10 they are left to `next_page`."""
+        if version > 9:
+            self.owed = [*self.older, *self.newer]
+            return []
         return self.tell({worker: name for worker, (name, _) in (self.older | self.newer).items()}, clock)
 
+    def next_page(self, clock: float) -> list[tuple[int, str, float]]:
+        workers = self.owed[-PAGE_NAMES:]
+        del self.owed[-PAGE_NAMES:]
+        return self.tell({worker: self.known(worker) for worker in workers}, clock)
+
     def age(self, clock: float, oldest_open_start: float) -> None:
-        if min(clock, oldest_open_start) > self.turned + GENERATION_S:
+        if min(clock, oldest_open_start) > self.turned + GENERATION_S and not self.owed:
             self.older, self.newer, self.turned = self.newer, {}, clock
 
     def _needed_until(self, clock: float) -> float:

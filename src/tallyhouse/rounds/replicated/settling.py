@@ -71,7 +71,7 @@ class Settling:
             for run in runs:
                 self._keep_names([round_ for round_, _, _ in run])
             if min([round_.started + round_.spec.deadline for round_ in rounds]) + RETELL_S < entry.clock:
-                self._store_names(machine.names.retell(entry.clock))
+                self._store_names(machine.names.retell(entry.clock, entry.format))
         machine.jobs.held_bytes.drop_states(machine.jobs, rounds)
         for long_run, alike in zip(long_runs, entry.alike.values(), strict=True):
             job, like = machine.jobs[long_run.like.job_id], long_run.like
@@ -110,7 +110,8 @@ class Settling:
         if (early_s := job.latest_due - machine.clock) > 0 and (is_long or not _are_next(job, rounds)):
             kept_s += 2 ** math.ceil(math.log2(early_s))  # so that it seldom has to rise again
         for held_s in dict.fromkeys([round_.held_s for round_ in rounds]):
-            self._store_names(machine.names.keep_for(max(spec.deadline, held_s) + kept_s, machine.clock))
+            seconds = max(spec.deadline, held_s) + kept_s
+            self._store_names(machine.names.keep_for(seconds, machine.clock, machine.jobs.format))
 
     def _seal(self, job: Job, run: list[Sealing], entry: Entry) -> None:
         """Rounds of one definition. Their records are kept from when a reader in order can have them."""
