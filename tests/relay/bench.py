@@ -90,8 +90,8 @@ class Machine:
     def send(self, number, data):
         self._unread[number] += data
 
-    def kill(self, number):
-        self.relay.workers.closed(number, self.now)
+    def kill(self, number, by_worker=True):
+        self.relay.workers.closed(number, self.now, by_worker=by_worker)
         self._close(number)
 
     def ask(self, number, seats, deadline=2, input=b"\x01", wait_s=0.05, start=0, hold=0):

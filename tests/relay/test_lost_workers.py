@@ -3,8 +3,11 @@
 import pytest
 
 from tallyhouse.gateway.presence.connections import LINK_MOVE_S
+from tallyhouse.gateway.presence.leases import Cause
 from tallyhouse.gateway.seating.supply import count_supply
+from tallyhouse.wire.bitmaps import unpack
 from tallyhouse.wire.mesh import AWAY
+from tallyhouse.wire.spans import Spans
 from tests.gateway.bench import NEED
 from tests.relay.bench import Machine
 
@@ -66,3 +69,26 @@ def test_a_relay_that_died_as_it_was_told_to_move_keeps_its_link_unless_the_gate
     node.gateway.connections.shut = shut
     machine.run(LINK_MOVE_S + 1)
     assert (link in node.links) == (not shut)
+
+
+def test_a_connection_that_broke_gets_the_grace_that_it_would_at_a_node():
+    machine = Machine()
+    tasks, node = machine.ask(1, 4, deadline=60), machine.active
+    machine.kill(1, by_worker=False)
+    machine.until(lambda: tasks[1].seat not in node.seats(1, "running"))
+    [absence] = node.rounds[1].absences
+    assert unpack(absence.seats) == 1 << tasks[1].seat and not absence.is_excused
+    assert not node.rounds[1].ended and node.live() == 3
+
+
+def test_a_worker_that_gives_up_on_its_welcome_has_not_ended():
+    machine = Machine(workers=0)
+    node, number = machine.active, machine.join()
+    machine.frozen.add(number)
+    machine.relay.workers.receive(Spans.of([(number, machine._unread.pop(number))]), machine.now)
+    machine.until(lambda: node.gateway.roster.hellos)
+    machine.kill(number)
+    machine.until(lambda: not node.gateway.roster.hellos)
+    machine.run(0.1)
+    assert [closing.cause for *_, closing in node.gateway.leases.closings.values()] != [Cause.DEATH]
+    assert node.gateway.leases.leavers.count(NEED) == 1

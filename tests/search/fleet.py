@@ -1,5 +1,6 @@
 """The real worker, dialer and relay cores, with what their processes would do around them."""
 
+from functools import partial
 from random import Random
 
 from tallyhouse.errors import Unavailable
@@ -199,7 +200,7 @@ class RelayHost:
         hello = LinkHello(protocol=RELAY_PROTOCOL, token="", name="machine")
         self.core = Relay(ADDRESSES, hello, Luck(self.world, "a"), now)
         workers = self.core.workers
-        self.port = Port(workers.numbers, workers.connect, workers.closed)
+        self.port = Port(workers.numbers, workers.connect, partial(workers.closed, by_worker=True))
 
     def _read_links(self, now):
         for link, connection in self._connections.items():

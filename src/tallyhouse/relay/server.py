@@ -85,6 +85,7 @@ class RelayServer:
         )
         self._trays = Trays(workers.numbers.limit)
         self._unread: set[int] = set()  # connections whose first bytes may yet bring a tray
+        self._direct: set[int] = set()  # those that brought one, which no proxy passes on
         self._watches_trays, self._listened_at = False, -inf
         self._link_sockets: dict[Link, LinkSocket] = {}
         self._timer: asyncio.TimerHandle | asyncio.Handle | None = None
@@ -237,6 +238,7 @@ class RelayServer:
             if (descriptors := self._sockets.peek_descriptors(number)) is not None:
                 self._unread.remove(number)
                 for descriptor in descriptors:
+                    self._direct.add(number)
                     self._has_trays |= self._trays.attach(number, descriptor)
                     os.close(descriptor)
 
@@ -254,6 +256,7 @@ class RelayServer:
 
     def _forget_tray(self, number: int) -> bytes:
         self._unread.discard(number)
+        self._direct.discard(number)
         return self._trays.detach(number)
 
     def _worker_opened(self, number: int, now: float) -> None:
@@ -262,7 +265,8 @@ class RelayServer:
 
     def _workers_closed(self, numbers: list[int]) -> None:
         for number in numbers:
-            self.core.workers.closed(number, monotonic(), self._forget_tray(number))
+            by_worker = number in self._direct and not self._sockets.is_dropping
+            self.core.workers.closed(number, monotonic(), self._forget_tray(number), by_worker)
 
 
 def listen_for_workers(where: str, has_tls: bool = False, take_over: bool = False) -> socket.socket:

@@ -111,8 +111,11 @@ class Workers:
         self._streams.open(number)
         self._detector.heard[number] = self.stirred_at = now
 
-    def closed(self, number: int, now: float, last_words: bytes = b"") -> None:
-        """A closed socket is a dead process, unless the relay stalled and the worker gave up on it."""
+    def closed(self, number: int, now: float, last_words: bytes = b"", by_worker: bool = False) -> None:
+        """Anything on the way can break a connection, so it shows an end only if closed `by_worker` itself.
+
+        Even then the worker may have given up on a relay that stalled, or on its welcome.
+        """
         if last_words:
             self._take(Spans.of([(number, last_words)]), self._between_frames, now)
         if number not in self._streams:
@@ -120,7 +123,8 @@ class Workers:
         stalled = now < self._doubted_until or now - self._looked > STALL_S
         if number in self.hellos:
             self.counters["drained" if self._draining[number] else "lost"] += 1
-        self._forget(number, alive=stalled)
+        has_ended = by_worker and self._ready[number]
+        self._forget(number, link.EXCUSED if stalled else link.ENDED if has_ended else link.CLOSED)
 
     def reject(self, number: int, error: TallyhouseError) -> None:
         reject = wire.Reject(error=type(error).__name__, message=str(error))
@@ -305,11 +309,11 @@ class Workers:
         if number in self._streams:
             self.writes.append(Spans.of([(number, last_words)]))
             self.drops.append(number)
-            self._forget(number, alive=True)
+            self._forget(number, link.EXCUSED)
 
-    def _forget(self, number: int, alive: bool) -> None:
+    def _forget(self, number: int, why: bytes) -> None:
         if self._serials.pop(number, None):
-            self.upward.append(frame(link.LEAVE, bytes([alive]), number))
+            self.upward.append(frame(link.LEAVE, why, number))
         self._streams.close(number)
         self.bulky.discard(number)
         self.hellos.pop(number, None)

@@ -26,7 +26,7 @@ ALPN = "tallyhouse-relay"  # offered in TLS, so that a crowded node can begin it
 # From a relay.
 LINK = 32  # LinkHello. It is answered as a worker's HELLO is, and MOVE and REJECT mean the same too.
 JOIN = 33  # count is the worker's number; SERIAL, then its Hello
-LEAVE = 34  # count is the worker's number; one byte, which is 1 if it may be alive on another connection
+LEAVE = 34  # count is the worker's number; one byte: ENDED, EXCUSED or CLOSED
 STATE = 35  # STATE_HEAD, then a WORKER_STATE for each number under count
 ROWS = 36  # count SENT rows, then their blobs end to end. A blob row's word is its blob's length.
 PING = 37  # empty: send a PULSE now
@@ -53,6 +53,11 @@ ANSWER = struct.Struct("<H16s")  # a worker's number, and a row of its OUTCOMES
 # bytes of all the bulky values that it has taken from this link.
 PULSE_BODY = struct.Struct("<ddffQ")
 BULKY_BYTES = 2048  # a longer value waits for room on the link
+
+# Why a worker has left. A gateway takes any byte that it does not know for EXCUSED, which it awaits longest.
+ENDED = b"\0"  # the relay saw its process end
+EXCUSED = b"\1"  # the relay sent it away, or had stalled
+CLOSED = b"\2"  # its connection closed, and it may be dead or reconnecting
 
 # Flags. Without WELCOMED, the rest of a WORKER_STATE means nothing.
 WELCOMED = 1

@@ -21,6 +21,11 @@ class Server(RelayServer):
         end.splits = end.peer.splits = True
         return end
 
+    def _worker_opened(self, number, now):
+        """As on a Unix socket, which only its two ends can close."""
+        super()._worker_opened(number, now)
+        self._direct.add(number)
+
     def serve_links(self):
         """A worker's visit to a node ends with the link that carried it."""
         links = self.core.links

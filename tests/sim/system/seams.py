@@ -180,6 +180,7 @@ class Sockets:
     """A gateway's or a relay's worker connections. Bytes gather here even while its process is paused."""
 
     busy, backlogged, unwelcomed, room, has_handshakes = False, (), 0, math.inf, False
+    is_dropping = False
 
     def __init__(self, listener, tls, numbers, opened, closed):
         self._listener, self._numbers = listener, numbers

@@ -19,6 +19,7 @@ from tallyhouse.wire.worker import HELLO
 MOST = limits.RELAY_WORKERS
 
 _KINDS = wire.JOIN, wire.LEAVE
+_CAUSES = {wire.ENDED: Cause.DEATH, wire.CLOSED: Cause.OWN}
 _JOIN_BYTES = range(wire.SERIAL.size, wire.SERIAL.size + 2 * limits.HELLO_BYTES + 1)
 
 
@@ -34,17 +35,17 @@ class Joins:
 
     def read(self, notes: list[Note], now: float) -> None:
         """Links' frames, other than STATE and ROWS."""
-        left: dict[int, bool] = {}  # whether each may return
+        left: dict[int, Cause] = {}
         for link, run in groupby(notes, itemgetter(0)):
             if link in self._relays.hellos:
                 try:
                     self._read(link, run, left, now)
                 except TallyhouseError as error:
                     self._connections.reject(link, error)
-        for may_return, cause in ((True, Cause.EXCUSED), (False, Cause.DEATH)) if left else ():
-            if members := [member for member in left if left[member] == may_return]:
+        for cause in (Cause.EXCUSED, *_CAUSES.values()) if left else ():
+            if members := [member for member in left if left[member] is cause]:
                 self._roster.leaving[members] &= ~self._roster.moving[members]  # which was no drain
-                self._roster.moving[members] = may_return
+                self._roster.moving[members] = cause is Cause.EXCUSED
                 self._connections.close_all(members, cause)
 
     def take(self, link: int) -> list[Greeting]:
@@ -60,7 +61,7 @@ class Joins:
         self._connections.streams.open_carried(members)
         return list(zip(members, repeat(HELLO), [payload[size:] for payload in payloads]))
 
-    def _read(self, link: int, notes: Iterable[Note], left: dict[int, bool], now: float) -> None:
+    def _read(self, link: int, notes: Iterable[Note], left: dict[int, Cause], now: float) -> None:
         # The workers that a relay brings have been waiting for as long as its link may have.
         since = now if self._relays.has_arrived(link) else min(now, self._connections.opened_until)
         _, joins = self.waiting.setdefault(link, (since, {}))
@@ -71,7 +72,7 @@ class Joins:
                 raise ProtocolError("a frame's type or worker is not one that a relay sends")
             elif kind == wire.LEAVE:
                 if not joins.pop(number, None) and (member := self._relays.member(link, number)):
-                    left.setdefault(member, payload != b"\0")
+                    left.setdefault(member, _CAUSES.get(payload, Cause.EXCUSED))
             elif len(payload) not in _JOIN_BYTES:
                 raise ProtocolError("a JOIN must hold a serial and a worker's hello")
             elif number in joins:

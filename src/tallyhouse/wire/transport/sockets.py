@@ -109,6 +109,7 @@ class Sockets:
     ) -> None:
         self.unwelcomed = 0  # connections that waited so long for TLS that they were given up, by either end
         self.is_stalling = False  # the owner sets it. Otherwise a slow handshake is the other end's doing.
+        self.is_dropping = False  # while `closed` is told of a connection that this end has given up
         self._tls, self._opened, self._closed = tls, opened, closed
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - SPARE_FILES
         self._listener, self._numbers = listener, numbers
@@ -274,6 +275,11 @@ class Sockets:
             self.close(connection)
         self._closed(list(connections))
 
+    def _drop(self, connection: int) -> None:
+        self.is_dropping = True
+        self._lose(connection)
+        self.is_dropping = False
+
     def _for_the_wire(self, writes: Spans) -> Spans:
         return self._convert(self._encryption.encrypt, writes) if self._encryption else writes
 
@@ -297,9 +303,9 @@ class Sockets:
         if len(backlog.waiting) == 1:
             self._drain(connection)
         elif len(backlog.waiting) > BACKLOG_WRITES or backlog.size > BACKLOG_BYTES:
-            self._lose(connection)
+            self._drop(connection)
         while self._backlog_bytes > BACKLOGS_BYTES:
-            self._lose(next(iter(self._backlogs)))
+            self._drop(next(iter(self._backlogs)))
 
     def _drain(self, connection: int) -> None:
         backlog = self._backlogs[connection]
