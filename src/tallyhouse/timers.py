@@ -32,6 +32,7 @@ GREETING_S = 0.2  # for a healthy node to be reached
 LONGEST_GRACE_S = 3.0
 ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer
 RECONNECT_S = 0.75  # for a worker whose own connection has closed to be back at its node
+LEAVE_FROZEN_S = GATEWAY_SILENT_S + FIRST_PAUSE_S + GREETING_S  # and one whose node froze, at the next
 SEARCH_S = 4 * MOST_PATIENCE_S  # more after a forced recovery, when most of the nodes that it tries are dead
 
 

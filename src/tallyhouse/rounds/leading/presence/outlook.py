@@ -40,6 +40,7 @@ class Outlook(NamedTuple):
     orphaned_at: float = math.inf  # and the latest that an earlier leader can have lost a gateway
     is_seamless: bool = False  # so the last leader's verdicts stand
     hears_none: bool = False  # every gateway is lost or lagging
+    due_back_at: float = -math.inf  # when lost gateways' workers should be at others, if they live
 
     @property
     def is_after_fault(self) -> bool:
