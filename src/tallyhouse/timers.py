@@ -39,7 +39,7 @@ SEARCH_S = 4 * MOST_PATIENCE_S  # more after a forced recovery, when most of the
 def default_patience_s(deadline: float, is_only_chance: bool) -> float:
     """A quarter of the deadline, and at least every way back.
 
-    A round whose late work joins the next one must keep its beat, so it leaves time to answer.
+    A periodic job that asks to carry its late work must keep its beat, so it leaves time to answer.
     """
     patience = min(60.0, max(LONGEST_GRACE_S, deadline / 4))
     return patience if is_only_chance else affordable_s(patience, deadline)

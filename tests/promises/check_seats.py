@@ -18,10 +18,9 @@ MOST_GRACE_S = 3.0  # for every way back, and for a worker whose own connection 
 LAST_FRAME_S = 0.35  # by which a worker's last frame may come before it is stopped
 
 
-def patience_s(job, seal):
+def patience_s(job):
     patience = min(60, max(job.deadline / 10, min(job.deadline - 2, max(3, job.deadline / 4))))
-    carries = job.late == "carry" or (job.late == "auto" and seal.key is None)
-    joins = job.every and carries and job.late_share and job.late_window >= 3
+    joins = job.every and job.late == "carry" and job.late_share and job.late_window >= 3
     return patience if joins else max(3, patience)
 
 
@@ -32,7 +31,7 @@ class SealedRound:
         self.record, self.who, self.seal = record, (name, round), record.seals[name, round]
         self.began, self.at = record.starts[name, round], record.sealed_at(name, round)
         self.read_at = record.first_read.get((name, round), math.inf)
-        self.patience_s = patience_s(record.jobs[name], self.seal)
+        self.patience_s = patience_s(record.jobs[name])
         self.grace_s = min(self.patience_s, MOST_GRACE_S)
         self.fresh = {seat for _, origin, seat in self.seal.listed if origin == round}
         self.holders, self.seats_of = defaultdict(dict), defaultdict(set)

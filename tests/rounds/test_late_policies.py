@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.aggregates import Fields, Vote
 from tallyhouse.model.outcome import Code
 from tallyhouse.wire.calls import ChangeJob
 from tests.rounds.bench import Bench
@@ -43,3 +44,21 @@ def test_late_work_passes_over_a_cancelled_round():
     bench.change(state="running")
     bench.submit("wanted")
     assert bench.send(1, [8], 100) == [3]
+
+
+VOTE = Vote(["yes", "no"])
+
+
+@pytest.mark.parametrize("aggregate", [VOTE, Fields(verdict=VOTE)])
+@pytest.mark.parametrize(("late", "outcome"), [("auto", Code.OTHER_QUESTION), ("carry", 2)])
+def test_a_late_ballot_joins_the_next_vote_only_if_the_job_asks_for_that(aggregate, late, outcome):
+    bench = Bench(input="essay", every=1, aggregate=aggregate, late=late)
+    ballot = "no" if aggregate is VOTE else {"verdict": "no"}
+    bench.run(0.2)
+    assert bench.send(1, range(8), ballot) == [1] * 8 and bench.seals
+    bench.run(1)
+    assert bench.send(1, [8], ballot) == [outcome]
+    bench.elect(2)
+    assert bench.send(2, range(8), ballot) == [2] * 8
+    assert bench.send(1, [8], ballot) == [outcome]
+    assert bench.seals[1].late == (late == "carry")

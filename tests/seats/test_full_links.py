@@ -154,7 +154,8 @@ AWAITED = ("partial", {"fresh": 11, "unknown": 9})
         ({"every": 4}, True, AWAITED),
         ({"every": 4, "input": 0}, True, AWAITED),
         ({"every": 4, "input": 0, "late": "refuse"}, False, AWAITED),
-        ({"every": 4, "input": 0}, False, WITHOUT_THE_DEAD),
+        ({"every": 4, "input": 0}, False, AWAITED),
+        ({"every": 4, "input": 0, "late": "carry"}, False, WITHOUT_THE_DEAD),
         ({"every": 4, "late": "carry"}, True, WITHOUT_THE_DEAD),
     ],
 )

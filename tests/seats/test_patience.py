@@ -51,17 +51,15 @@ def end_behind_a_relay(worker):
 )
 def test_the_default_patience_follows_the_deadline(deadline, patience):
     def of(**fields):
-        job = spec(deadline=deadline, **fields)
-        return job.patience_s, job.standing_patience_s
+        return spec(deadline=deadline, **fields).patience_s
 
     only_chance = max(3, patience)
-    assert of(every=3600, late="carry") == pytest.approx((patience, patience))
-    assert of(every=3600) == pytest.approx((only_chance, patience))
-    for fields in {}, {"late": "carry"}, {"every": 3600, "late": "refuse"}:
-        assert of(**fields) == (only_chance, only_chance)
+    assert of(every=3600, late="carry") == pytest.approx(patience)
+    for fields in {}, {"late": "carry"}, {"every": 3600}, {"every": 3600, "late": "refuse"}:
+        assert of(**fields) == only_chance
     for no_room in {"late_share": 0}, {"late_window": 0}, {"late_window": 2.9}:
-        assert of(every=3600, late="carry", **no_room) == (only_chance, only_chance)
-    assert of(patience=0.1) == (0.1, 0.1)
+        assert of(every=3600, late="carry", **no_room) == only_chance
+    assert of(patience=0.1) == 0.1
 
 
 @pytest.mark.parametrize("patience", [-1, float("nan"), float("inf")])

@@ -189,6 +189,7 @@ def late_work(seen):
             origin, due = seen.seal(job, work.origin), deadline_of(seen, job, work.origin)
             asked = {value for n in (number, work.origin) for value in seen.offers.get((job, n), [])}
             same = len(asked) == 1 and origin.key is seal.key is None and origin.version == seal.version
+            same &= not spec.aggregate.votes
             if work.origin > number or spec.late == "refuse" or (spec.late == "auto" and not same):
                 yield f"{work} joined round {number} against the policy {spec.late}"
             if origin.version != seal.version:

@@ -73,7 +73,7 @@ class SealedRound:
 
     def __init__(self, seen, evidence, fleet, seal, people):
         self.seen, self.evidence, self.fleet, self.seal, self.people = seen, evidence, fleet, seal, people
-        self.plan, self.at = seen.jobs[seal.job_id].of_round(seal.round), seen.sealed_at(seal)
+        self.plan, self.at = seen.jobs[seal.job_id], seen.sealed_at(seal)
         self.fresh = [work for work in people if work.origin == seal.round]
         self.open_seats = set(range(seal.fanout)) - {work.seat for work in self.fresh}
         every = seen.assignments.get((seal.job_id, seal.round), [])

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, NamedTuple
 
@@ -137,7 +137,6 @@ class Plan:
     ended_at: float = math.inf  # when a close or a delete was first asked for
     deleted: bool = False
     rounds: int | None = None  # as the reply to its close gave it
-    round: int | None = None  # that it is asked about
 
     @property
     def sizes(self):
@@ -146,16 +145,11 @@ class Plan:
 
     @property
     def patience_s(self):
-        """That of its `round`, or else the longest of any."""
         if self.patience is not None:
             return self.patience
-        is_submitted = bool(self.accepted) if self.round is None else self.round in self.accepted
-        carries = self.spec.late == "carry" or (self.spec.late == "auto" and not is_submitted)
+        carries = self.spec.late == "carry"
         joins = self.spec.every and carries and self.spec.late_share and self.spec.late_window >= 3
         return default_patience_s(self.spec.deadline, is_only_chance=not joins)
-
-    def of_round(self, number):
-        return replace(self, round=number)
 
 
 _lists = partial(defaultdict, list)
@@ -249,7 +243,7 @@ class Seen:
         earlier = [self.seal(seal.job_id, number) for number in range(1, seal.round)]
         others = [self.offers.get((seal.job_id, one.round)) for one in earlier if one.key is None]
         has_twin = any(not asked or not other or other == asked for other in others)
-        return late == "carry" or (seal.key is None and has_twin)
+        return late == "carry" or (seal.key is None and has_twin and not self.jobs[seal.job_id].spec.aggregate.votes)
 
     def held_until(self, seal):
         """When the last of the rounds closed that it may have had to wait for."""

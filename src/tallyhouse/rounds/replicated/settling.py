@@ -235,7 +235,7 @@ class Settling:
         if version > 3 and (seal.cancelled or job.state == "deleted"):
             return clock
         had_no_worker = version > 8 and seal.unoffered == seal.fanout
-        is_spent = seal.fresh == seal.fanout or had_no_worker or not round_.carries
+        is_spent = seal.fresh == seal.fanout or had_no_worker or not round_.may_carry
         if version > 1 and is_spent and (round_.spec.every is None or (has_many and version > 3)):
             return min(round_.expires, clock + RESEND_S)
         return round_.expires
@@ -263,7 +263,7 @@ class Settling:
         following = machine.rounds.get(round_key(job.id, job.sealed + 1))
         if following is None or seal.deadline <= following.spec.deadline:
             return
-        if machine.jobs.format == 4 or (machine.jobs.format > 4 and not following.may_settle):
+        if machine.jobs.format == 4 or (machine.jobs.format > 4 and following.may_take_late_work):
             machine.jobs.originals.keep([following.key])
             following.held_s = following.held_by(seal, machine.clock)
 

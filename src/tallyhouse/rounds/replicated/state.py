@@ -499,27 +499,39 @@ class Round(Struct, array_like=True, gc=False):
         return self.due + self.spec.late_window
 
     @property
-    def carries(self) -> bool:
-        """Whether its late work could join any round. A key's own rounds take none of each other's."""
+    def may_carry(self) -> bool:
+        """Going by its policy alone, as `apply` does. A key's own rounds take none of each other's work."""
         late = self.spec.late
         return not self.stopped_with and (late == "carry" or (late == "auto" and self.asked.key is None))
 
     @property
+    def carries(self) -> bool:
+        """Whether its late work could join any round."""
+        return self.may_carry and not self.spec.has_one_ballot_each
+
+    @property
     def patience_s(self) -> float:
-        """Promise 4's. Only a submitted input has a key or a label."""
-        is_standing = self.asked.key is None and not self.asked.label
-        return self.spec.standing_patience_s if is_standing else self.spec.patience_s
+        """Promise 4's."""
+        return self.spec.patience_s
+
+    @property
+    def may_take_late_work(self) -> bool:
+        """Going by its policy alone too."""
+        return self.may_carry and not self.asked.is_withdrawn and (self.spec.late == "carry" or self.has_twin)
 
     @property
     def may_settle(self) -> bool:
         """Whether no late work can join it, so that it need not wait for its job's earlier rounds."""
-        return self.asked.is_withdrawn or not self.carries or (self.spec.late == "auto" and not self.has_twin)
+        return not self.may_take_late_work or self.spec.has_one_ballot_each
 
     @property
     def late_refusal(self) -> Code:
         """For a new result once it has sealed, if it does not carry or if every seat has answered."""
-        if self.carries:
-            return Code.SEAT_TAKEN
+        return Code.SEAT_TAKEN if self.may_carry else self.policy_refusal
+
+    @property
+    def policy_refusal(self) -> Code:
+        """For late work from it or to it, if it does not carry."""
         if self.stopped_with:
             return Code(self.stopped_with)
         return Code.LATE_REFUSED if self.spec.late == "refuse" else Code.OTHER_QUESTION

@@ -98,14 +98,14 @@ def destination(machine: Machine, origin: Round) -> int:
     """
     job = machine.jobs[job_of(origin.key)]
     if not origin.carries:
-        return origin.late_refusal
+        return origin.policy_refusal
     if job.sealed == job.opened:
         return Code.JOB_CLOSED if job.ended else Code.WAIT
     target = machine.open[round_key(job.id, job.sealed + 1)]
     if target.asked.is_withdrawn or target.stopped_with:  # it is about to seal
         return Code.AGAIN
     if not target.carries:
-        return target.late_refusal
+        return target.policy_refusal
     if target.version == UNDECIDED:
         return Code.WAIT
     if target.version not in (origin.version, ANY_VERSION) or target.spec.need.tags != origin.spec.need.tags:
