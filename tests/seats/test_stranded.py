@@ -201,6 +201,39 @@ def test_no_task_is_run_twice_for_few_seats_or_with_time_to_wait_or_with_one_att
     assert bench.seals and not any(spare.tasks for spare in spares)
 
 
+def lose_a_node_as_a_round_starts(fault):
+    bench = Bench()
+    stranded, _ = bench.hire("a" * 6, work_s=0.3), bench.hire("b" * 14, work_s=0.3)
+    bench.job(2, input=0, fanout=20, quorum=0.8, deadline=2, every=2.5, late="carry", patience=0.2)
+    while len(stranded[0].tasks) < 2:
+        bench.run(0.005)
+    spares = bench.hire("c" * 8, work_s=0.3)
+    lost_at = bench.now
+    bench.surroundings.silent_s = lambda node: bench.now - lost_at if node == "a" else 0.0
+    fault(bench, stranded)
+    return bench, stranded, spares
+
+
+@pytest.mark.parametrize(
+    ("fault", "away_s"), [(kill_node, 0.5), (freeze_node, 1.6), (freeze_leaders_node, 1.4)]
+)
+def test_no_task_is_run_twice_if_its_worker_is_due_back_within_the_deadline(fault, away_s):
+    bench, stranded, spares = lose_a_node_as_a_round_starts(fault)
+    bench.run(away_s)
+    for worker in stranded:
+        move(worker, "b")
+    bench.run(0.2)
+    assert not any(spare.tasks for spare in spares)
+    assert outcome(bench)[1:] == [("complete", {"fresh": 20})]
+
+
+def test_spares_complete_the_round_if_a_killed_nodes_workers_are_not_back_when_due():
+    bench, _, spares = lose_a_node_as_a_round_starts(kill_node)
+    bench.run(1.3)
+    assert sum(len(spare.tasks) for spare in spares) == 6
+    assert outcome(bench)[1:] == [("complete", {"fresh": 20})]
+
+
 def trickle(bench, uploader, seconds):
     send, upload, held = uploader.send, frame(BEAT, bytes(400_000)), []
     uploader.send = held.append

@@ -26,6 +26,14 @@ assert LAG_S > IDLE_BEAT_S + 2 * LEAD_BEAT_S, "a gateway that reports on time mu
 assert LEAD_BEAT_S < HORIZON_SLACK_S < BEAT_S, "a worker is judged silent no sooner than a beat after it left"
 
 
+class WayBack(NamedTuple):
+    """When the workers of gateways that have just been lost should be at others, if they live."""
+
+    usually_by: float = -math.inf  # unless they have yet to find that theirs is silent
+    surely_by: float = -math.inf
+    is_slow: bool = False  # they have, and no relay will bring them sooner
+
+
 class Outlook(NamedTuple):
     horizon: float = math.inf
     greeted: float = math.inf
@@ -40,7 +48,7 @@ class Outlook(NamedTuple):
     orphaned_at: float = math.inf  # and the latest that an earlier leader can have lost a gateway
     is_seamless: bool = False  # so the last leader's verdicts stand
     hears_none: bool = False  # every gateway is lost or lagging
-    due_back_at: float = -math.inf  # when lost gateways' workers should be at others, if they live
+    way_back: WayBack = WayBack()
 
     @property
     def is_after_fault(self) -> bool:

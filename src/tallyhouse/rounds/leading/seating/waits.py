@@ -11,6 +11,8 @@ An awaited seat stays in the base. That wait is counted on the clock in hearing.
 for long. So the same wait is also counted in plain time, after which another worker may be offered the seat.
 That time, like the last column, is cut short where it would leave the other worker no time to answer.
 
+A stranded seat is also dealt to no other while its worker is due back in time: see `SeatTable._due_back`.
+
 A wait does not end when its worker is back, since a running seat is labelled so anyway. It ends early only
 when that worker's fate is known. But a worker that is back is no longer stranded (see timers.py).
 
@@ -190,10 +192,14 @@ class Waits:
         seats = self._reserved.after(outlook.greeted)
         if self._inherited and outlook.greeted < outlook.orphaned_at + self.reserve_s:
             seats |= self._inherited.reserved.after(outlook.greeted)
-        return seats
+        return seats & ~self._far_off(outlook)
 
     def worth_waiting_for(self, outlook: Outlook) -> Bitmap:
-        return self._plain.after(outlook.greeted)
+        return self._plain.after(outlook.greeted) & ~self._far_off(outlook)
+
+    def _far_off(self, outlook: Outlook) -> Bitmap:
+        """Those whose workers cannot be back within so brief a wait, which would only delay another."""
+        return self.stranded if outlook.way_back.is_slow and self._plain_s <= BEAT_S else 0
 
     @property
     def next_end(self) -> float:
