@@ -1,5 +1,7 @@
 """Gateways that run, and get nothing from their leader."""
 
+import pytest
+
 from tests.seats.bench import TICK_S, Bench
 from tests.seats.test_roll_call import move, outcome
 
@@ -42,3 +44,21 @@ def test_a_new_leader_waits_for_a_running_nodes_gateway_to_link():
     bench.nodes["c"].recover()
     bench.run(0.5)
     assert outcome(bench) == [("complete", {"fresh": 3})]
+
+
+@pytest.mark.parametrize("deaf_from_s", [0.05, 0.15, 0.25, 0.35])
+def test_the_workers_of_a_node_that_hears_nothing_keep_their_seats(deaf_from_s):
+    bench = Bench(fanout=9, deadline=3, patience=0.2)
+    workers, _ = bench.hire("aaa", work_s=0.6), bench.hire("bbbccc", work_s=0.6)
+    bench.submit()
+    bench.run(deaf_from_s)
+    for worker in workers:
+        worker.send = lambda data: None
+    for _ in range(round(1.5 / TICK_S)):
+        bench.nodes["a"].updates.clear()
+        bench.run(TICK_S)
+    for worker in workers:
+        del worker.send
+        move(worker, "b")
+    bench.run(0.5)
+    assert outcome(bench) == [("complete", {"fresh": 9})]

@@ -48,6 +48,11 @@ class HearingFaults:
         others = [name for name in self.network.machines if name not in self.seen.nodes]
         self._cut_briefly(node, others, self.random.choice([(1, -1), (1, -1), (-1,)]))
 
+    def fault_deaf_node(self, node):
+        """Nothing reaches a node that leads no shard, while what it sends arrives."""
+        if not (self.active or node.leads(1)):
+            self._block(node, [(name, node.name) for name in self.network.machines if name != node.name], 2.5)
+
     def _cut_briefly(self, node, others, ways):
         if self.active:
             return

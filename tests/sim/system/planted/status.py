@@ -154,6 +154,13 @@ def deaf_gateways_are_believed(note_deafness, sessions, session, cut_off_at):
     session.deaf_at = -math.inf
 
 
+@bug(Session, "hear", PANEL.but("deaf_node", patiences_s=(0.2,), periods_s=(0.3,), workers=(9,)), HELD)
+def a_gateway_that_misses_updates_strands_nobody(hear, session, report, clock):
+    stranded_at = session.stranded_at
+    hear(session, report, clock)
+    session.stranded_at = stranded_at
+
+
 @bug(Outages, "grace_ends", PANEL.but("no_majority", patiences_s=(0.2,)).under(slow_moves).unguarded(), HELD)
 def no_patience_after_an_outage(*_):
     return -math.inf

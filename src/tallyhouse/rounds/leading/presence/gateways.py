@@ -60,7 +60,7 @@ class Session:
     replaced_at: float | None = None  # when the session that it replaced was last heard; None once it reports
     deaf_at: float = -math.inf  # when it last missed our updates or its workers' frames, or was given up
     cut_off_at: float = -math.inf  # the same, if it then missed them all
-    stranded_at: float = -math.inf  # when it was last given up, or its whole node heard no worker
+    stranded_at: float = -math.inf  # when it last missed updates, was given up, or its node heard nobody
     deafness: tuple[float, int] = -math.inf, 0  # as it last reported: when, and to how many workers
     silent_since: float = -math.inf  # likewise
     briefed_until: float = -math.inf  # an earlier session had told its leader all that it knew then
@@ -189,7 +189,7 @@ class Session:
         while self.unread and self.unread[0][0] <= report.applied:
             self.unread.popleft()
         if self.unread and self.unread[0][1] < min(clock, report.known_at) - DEAF_S:
-            self.deaf_at = self.cut_off_at = clock
+            self.deaf_at = self.cut_off_at = self.stranded_at = clock
         self.deafness = min(clock, report.deaf_at), report.deaf_to
         self.silent_since = min(clock, report.silent_since)
         if report.late_jobs is not None:
