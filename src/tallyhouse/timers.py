@@ -23,16 +23,19 @@ FIRST_PATIENCE_S = 0.9  # for TLS and a node's welcome. A frozen node accepts TC
 MOST_PATIENCE_S = 1.8  # but so does a crowded one, so this grows once every node has failed
 LEAST_PATIENCE_S = 0.4  # so a connection that closes sooner was not given up for want of a welcome
 FIRST_PAUSE_S = 0.3  # at most, before the next attempt, so that a crowd's handshakes are spread out
-BROKEN_PAUSE_S = 0.1  # the same after a connection broke, so that even a round of 2 s waits long enough
+BROKEN_PAUSE_S = 0.1  # the same after a connection was lost, so that even a round of 2 s waits long enough
 MOST_PAUSE_S = 0.6
 MOST_BAD_NODES = 2  # of five, that may be frozen while the cluster serves. They share the patience above.
+# From five nodes, any number may be dead. So a dial has this long to itself, and all the other nodes are
+# dialled beside it in the rest of the first patience.
+ALONE_S = 0.6
 GREETING_S = 0.2  # for a healthy node to be reached
 
 # How long seats wait.
 LONGEST_GRACE_S = 3.0
 ANSWER_S = 2.0  # of a round's deadline, that a grace leaves for the answer
 RECONNECT_S = 0.75  # for a worker whose own connection has closed to be back at its node
-LEAVE_FROZEN_S = GATEWAY_SILENT_S + FIRST_PAUSE_S + GREETING_S  # and one whose node froze, at the next
+LEAVE_FROZEN_S = GATEWAY_SILENT_S + BROKEN_PAUSE_S + GREETING_S  # and one whose node froze, at the next
 SEARCH_S = 4 * MOST_PATIENCE_S  # more after a forced recovery, when most of the nodes that it tries are dead
 
 

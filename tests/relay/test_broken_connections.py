@@ -1,20 +1,23 @@
-"""What a real relay tells its gateway when a worker's connection closes."""
+"""What a real relay tells its gateway when a worker's connection closes, and when it leaves a link."""
 
 import asyncio
+import math
 import socket
 import tempfile
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from tallyhouse.config.profile import Profile
+from tallyhouse.model.view import WORKER_PORT
 from tallyhouse.node.ports import free_block
 from tallyhouse.relay.server import RelayServer, listen_for_workers
+from tallyhouse.timers import BEAT_S, MOST_RESENDS
 from tallyhouse.wire import relay as link
 from tallyhouse.wire.spans import Spans
-from tallyhouse.wire.transport import sockets
+from tallyhouse.wire.transport import sockets, tcp
 from tallyhouse.wire.transport.tray import HAS_TRAYS, offer_tray
-
 
 PROFILE = Profile(cluster="c", nodes={"a": "127.0.0.1:1"}, token="t")
 
@@ -52,3 +55,25 @@ def test_a_close_that_need_not_be_the_workers_is_no_proof_of_its_end(how, monkey
 @pytest.mark.skipif(not HAS_TRAYS, reason="only a tray shows that no proxy is in between")
 def test_a_workers_own_close_of_a_unix_socket_is(monkeypatch):
     assert asyncio.run(verdict("direct", monkeypatch)) == link.ENDED
+
+
+def test_a_relay_gives_up_a_link_whose_bytes_do_not_arrive(monkeypatch):
+    async def main(folder):
+        with socket.create_server(("127.0.0.1", 0)) as node:
+            nodes = {"a": f"127.0.0.1:{node.getsockname()[1] - WORKER_PORT}"}
+            server = RelayServer(replace(PROFILE, nodes=nodes), listen_for_workers(f"{folder}/relay"))
+            with closing(server):
+                server.step()
+                [(first, link_socket)] = server._link_sockets.items()
+                transport, _ = await asyncio.get_running_loop().create_connection(
+                    asyncio.Protocol, *node.getsockname()
+                )
+                link_socket.close()
+                link_socket.transport, first.give_up_at, first.hedge_at = transport, math.inf, math.inf
+                monkeypatch.setattr(tcp, "tcp_info", lambda transport: tcp.TcpInfo(resends=MOST_RESENDS))
+                await asyncio.sleep(BEAT_S)
+                server.step()
+                assert first not in server._link_sockets
+
+    with tempfile.TemporaryDirectory() as folder:
+        asyncio.run(main(folder))

@@ -49,7 +49,7 @@ def test_late_work_passes_over_a_cancelled_round():
 VOTE = Vote(["yes", "no"])
 
 
-@pytest.mark.parametrize("aggregate", [VOTE, Fields(verdict=VOTE)])
+@pytest.mark.parametrize("aggregate", [VOTE, Fields({"verdict": VOTE})])
 @pytest.mark.parametrize(("late", "outcome"), [("auto", Code.OTHER_QUESTION), ("carry", 2)])
 def test_a_late_ballot_joins_the_next_vote_only_if_the_job_asks_for_that(aggregate, late, outcome):
     bench = Bench(input="essay", every=1, aggregate=aggregate, late=late)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import BALANCER_TRIES
-from tallyhouse.timers import GATEWAY_SILENT_S
+from tallyhouse.timers import FIRST_PATIENCE_S, GATEWAY_SILENT_S
 from tallyhouse.wire.frames import Splitter, frame
 from tallyhouse.wire.relay import BURST_WRITES, IDLE_PULSE_S, LINK, PING, LinkHello
 from tallyhouse.wire.worker import Welcome
@@ -34,7 +34,7 @@ CALM_S = 3.0  # without a switch, after which patience is back at its least
 PING_S = 0.05  # before a switch is due, and between pings
 ANSWER_S = 0.1  # for which a standby's frame shows that the network works
 SETTLE_S = 0.6  # from the loss of a link to the next standby's dial, so that it delays no greetings
-HEDGE_S = 0.3  # that a dial has to itself, while there is no link
+HEDGE_S = 0.3  # at most, that a dial has to itself while there is no link
 
 
 @dataclass(eq=False, slots=True)
@@ -221,7 +221,8 @@ class Links:
             standby_for = self.active.node if self.active and not self._moving else None
             hello = frame(LINK, encode(replace(self._hello, standby_for=standby_for or "")))
             give_up_at = now + dial.connect_s + dial.patience_s
-            self.standby = Link(dial, give_up_at, [hello], hedge_at=now + HEDGE_S, token=self._hello.token)
+            hedge_s = min(HEDGE_S, FIRST_PATIENCE_S / max(1, len(self.dialer.addresses) - 2))
+            self.standby = Link(dial, give_up_at, [hello], hedge_at=now + hedge_s, token=self._hello.token)
             self.to_open.append(self.standby)
 
     def _switch_at(self, active: Link, standby: Link) -> float:

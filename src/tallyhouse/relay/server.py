@@ -18,10 +18,12 @@ from tallyhouse.errors import Invalid, TallyhouseError, Unavailable
 from tallyhouse.relay._trays import Trays
 from tallyhouse.relay.core import Relay
 from tallyhouse.relay.links import Link
+from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.relay import ALPN, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.socket_path import listen_unix
 from tallyhouse.wire.transport.sockets import Sockets, listen_tcp
+from tallyhouse.wire.transport.tcp import is_undelivered
 from tallyhouse.worker.connecting import Connector
 from tallyhouse.worker.dialer import Moved, untrusted
 
@@ -92,7 +94,7 @@ class RelayServer:
         self._timer_at = inf
         self._watching = self._closed = self._has_trays = self._owes_look = False
         self._node: str | None = None
-        self._complained_at = -inf
+        self._complained_at = self._checked_at = -inf
 
     @property
     def node(self) -> str | None:
@@ -121,6 +123,8 @@ class RelayServer:
         if self._closed:
             return
         core, now = self.core, monotonic()
+        if now >= self._checked_at + BEAT_S / 2:
+            self._check_delivery(now)
         active = self._link_sockets.get(core.links.active) if core.links.active else None
         if active and active.transport and active.transport.get_write_buffer_size() > UNSENT_BYTES:
             core.step(None, now)
@@ -190,6 +194,12 @@ class RelayServer:
         if (node := links.active.node if links.active else None) != self._node:
             self._node = node
             log.info("linked to node %r", self._node) if self._node else log.warning("linked to no node")
+
+    def _check_delivery(self, now: float) -> None:
+        self._checked_at = now
+        for link, link_socket in self._link_sockets.items():
+            if link_socket.transport and is_undelivered(link_socket.transport):
+                self.core.lose(link, Unavailable("the node is not getting this relay's bytes"), now)
 
     def _note_failure(self, link: Link, why: TallyhouseError) -> None:
         if link.node or monotonic() - self._complained_at > COMPLAINT_GAP_S:

@@ -4,6 +4,7 @@ A worker that has a relay dials it first, and dials the nodes while it fails. It
 and then on a second connection, so that it gives up a working node only for a relay that is serving.
 
 The nodes are tried in a random order that is then kept, so a frozen one costs its patience once in each pass.
+In a larger cluster that would take too long, so the other nodes are the **rivals** of a dial that is slow.
 A connection that only broke is made again to the same node, the one node that was seen to be serving.
 A node that the profile lists and the cluster no longer does is a **spare**. One is dialled only now and then,
 while every other node is failing, in case the cluster has moved back to it.
@@ -25,6 +26,7 @@ from tallyhouse.config.tokens import OTHER_CLUSTER
 from tallyhouse.errors import Overloaded, TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.view import WORKER_PORT, balancer_of, endpoint, still_listed
 from tallyhouse.timers import (
+    ALONE_S,
     BROKEN_PAUSE_S,
     CONNECT_S,
     FIRST_PATIENCE_S,
@@ -46,6 +48,8 @@ MOST_RELAY_PAUSE_S = 60.0  # ...doubled each time that it takes the worker back 
 RELAY_RETRY_S = 0.2
 RELAY_CALM_S = 30.0  # unless it served for this long in between
 RELAY_TURN = MOST_BAD_NODES + 2  # nodes that fail between two tries of a relay, so a way back has one at most
+
+RACED_NODES = 2 * MOST_BAD_NODES + 1  # from so many, a dial has rivals
 
 SPARE_PAUSE_S = 2 * LONGEST_GRACE_S  # of failures, before each try of a spare
 LONG_OUTAGE_S = 2 * LONGEST_GRACE_S
@@ -98,6 +102,9 @@ class Dial(Struct, frozen=True):
     patience_s: float  # from the TCP connection to the Welcome
     connect_s: float = CONNECT_S  # for TCP alone
     race_gap_s: float | None = None  # between further connections, until a node has answered on one
+    # Each has its `at` counted from this one's beginning. They are dialled unless this one has been answered,
+    rivals: "tuple[Dial, ...]" = ()
+    outlasts_refusal: bool = False  # or has been refused by then, if not this
 
 
 class Dialer:
@@ -148,6 +155,11 @@ class Dialer:
         if dial.node != RELAY:
             self._round_trip_s = round_trip_s
         return max(dial.patience_s, WELCOME_TRIPS * round_trip_s)
+
+    def overtaken_by(self, rival: Dial) -> None:
+        """It has been answered first, and is now the attempt in use."""
+        self._note_tried(self.dial.node)
+        self.dial = replace(rival, at=self.dial.at + rival.at)
 
     def welcomed(self, welcome: Welcome) -> None:
         if not self._nodes and welcome.nodes:
@@ -207,6 +219,8 @@ class Dialer:
             return self._dial_relay(now)  # one more try may spare the nodes a whole machine's handshakes
         if isinstance(why, Moved):
             return self._plan(why.nodes, now + self._random.uniform(0, MOVE_PAUSE_S))
+        if self.dial.node != RELAY and was_welcomed and isinstance(why, Lost):
+            return self._plan([], now + self._random.uniform(0, BROKEN_PAUSE_S))
         if self.dial.node != RELAY and self._may_be_balanced and _is_refusal(why):
             return self._plan([], now + self._random.uniform(0, MOVE_PAUSE_S))
         if self.dial.node != RELAY and not was_welcomed and self._failures < len(self.addresses):
@@ -258,9 +272,12 @@ class Dialer:
         waits_s = self._bad_nodes * max(self._patience_s, FIRST_PATIENCE_S)
         return min(room_s / (self._bad_nodes + 1), room_s - waits_s)
 
+    def _note_tried(self, node: str) -> None:
+        self._tried = [*(name for name in self._tried if name != node and name in self.addresses), node]
+
     def _blame_node(self, why: TallyhouseError) -> None:
         node, count = self.dial.node, len(self.addresses)
-        self._tried = [*(name for name in self._tried if name != node and name in self.addresses), node]
+        self._note_tried(node)
         if self.is_refused(node, why):
             raise why
         self._failures += 1
@@ -313,7 +330,26 @@ class Dialer:
         connect_s = max(connect_s, CONNECT_TRIPS * self._round_trip_s)
         gap_s = RACE_GAP_S + WELCOME_TRIPS * self._round_trip_s if at < self._race_until else None
         self.dial = Dial(node, *endpoint(nodes[node], WORKER_PORT), at, self._patience_s, connect_s, gap_s)
+        if len(nodes) >= RACED_NODES and not self.balancer:
+            rivals = self._rivals({name: nodes[name] for name in usual - {node}})
+            self.dial = replace(self.dial, rivals=rivals, outlasts_refusal=self._failures >= len(nodes))
         return self.dial
+
+    def _rivals(self, nodes: dict[str, str]) -> tuple[Dial, ...]:
+        """In a circle from the dial's own node, which spreads a fleet. Those that have failed go last."""
+        names = sorted(nodes, key=lambda name: (name in self._tried, name < self.dial.node, name))
+        first_s = ALONE_S + WELCOME_TRIPS * self._round_trip_s
+        gap_s, dial = (FIRST_PATIENCE_S - ALONE_S) / (len(names) - 1), self.dial
+        return tuple(
+            Dial(
+                name,
+                *endpoint(nodes[name], WORKER_PORT),
+                first_s + n * gap_s,
+                dial.patience_s,
+                dial.connect_s,
+            )
+            for n, name in enumerate(names)
+        )
 
 
 def _is_from_own_cluster(why: TallyhouseError) -> bool:

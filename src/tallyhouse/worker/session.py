@@ -17,9 +17,9 @@ from msgspec.msgpack import encode
 from tallyhouse.config.profile import ProfileSource, load_profile
 from tallyhouse.errors import TallyhouseError, Unauthorized, Unavailable
 from tallyhouse.model.outcome import FIRST_CODE, LAST_FAILURE, Code
-from tallyhouse.timers import BEAT_S, MOST_PAUSE_S, MOST_RESENDS
+from tallyhouse.timers import BEAT_S, MOST_PAUSE_S
 from tallyhouse.wire.objects import has_references
-from tallyhouse.wire.transport.tcp import tcp_info
+from tallyhouse.wire.transport.tcp import is_undelivered
 from tallyhouse.wire.transport.tray import Tray, offer_tray
 from tallyhouse.wire.worker import Hello, Welcome
 from tallyhouse.worker.carrier import Carrier, Saves
@@ -29,7 +29,8 @@ from tallyhouse.worker.core import NO_NOTES, WorkerCore
 from tallyhouse.worker.dialer import PROBE, RELAY, Dial, Dialer, Lost, Moved, NoWelcome, untrusted
 from tallyhouse.worker.drain import Drain
 from tallyhouse.worker.hub import Hub
-from tallyhouse.worker.race import race
+from tallyhouse.worker.listeners import check_listener
+from tallyhouse.worker.race import first_answered, race
 from tallyhouse.worker.redaction import add_secret
 from tallyhouse.worker.slots import Runners, Slots
 from tallyhouse.worker.stored import Credentials
@@ -56,6 +57,10 @@ class Opened(NamedTuple):
     transport: asyncio.Transport
     give_up_at: float  # on its Welcome
     sock: socket.socket
+    dial: Dial
+
+    def abort(self) -> None:
+        self.transport.abort()
 
 
 class Session:
@@ -241,16 +246,15 @@ class Session:
     async def _visit(self, dial: Dial) -> TallyhouseError:
         """Use one connection for as long as it lasts, and say why it ended."""
         try:
-            gap_s = dial.race_gap_s if self._dialer.has_echoes or self._tls_for(dial) else None
-            self._connection, transport, give_up_at, sock = await race(
-                lambda: self._open(dial, self._receive), gap_s, lambda spare: spare.transport.abort()
-            )
+            self._connection, transport, give_up_at, sock, answered = await self._reach(dial)
         except ssl.SSLCertVerificationError as error:
             return untrusted(dial.node, error.verify_message)
         except OSError as error:
             return Unavailable(str(error) or "no answer")
         except NoWelcome as error:
             return error
+        if answered is not dial:
+            self._dialer.overtaken_by(answered)
         try:
             if not self._connection.closed.is_set():
                 self._transport = transport
@@ -264,20 +268,35 @@ class Session:
                 transport.abort()
         return self._core.disconnect()
 
-    async def _open(self, dial: Dial, on_data: Callable[[bytes], None]) -> Opened:
+    async def _reach(self, dial: Dial) -> Opened:
+        """Connections can race only if a node shows that it runs before the hello."""
+        if not ((dial.race_gap_s or dial.rivals) and (self._dialer.has_echoes or self._tls_for(dial))):
+            return await self._open(dial, self._receive)
+        attempt = partial(self._open, on_data=self._receive, is_raced=True)
+        if dial.race_gap_s:
+            return await race(partial(attempt, dial), dial.race_gap_s, Opened.abort)
+        return await first_answered(
+            [(0.0, partial(attempt, dial)), *((each.at, partial(attempt, each)) for each in dial.rivals)],
+            lambda error: not (dial.outlasts_refusal or isinstance(error, TimeoutError | NoWelcome)),
+            Opened.abort,
+        )
+
+    async def _open(self, dial: Dial, on_data: Callable[[bytes], None], is_raced: bool = False) -> Opened:
         tls, connection = self._tls_for(dial), Connection(on_data)
         sock, patience_s = await self._connector.open(dial, tls)
         give_up_at = monotonic() + patience_s
+        if dial.node == RELAY and not tls:
+            check_listener(sock, dial.host)
         try:
             async with asyncio.timeout(patience_s):
-                if dial.race_gap_s and self._dialer.has_echoes and not tls:
+                if is_raced and not tls:
                     await _await_echo(self._loop, sock)
                 transport, _ = await self._loop.create_connection(
                     lambda: connection, sock=sock, ssl=tls, server_hostname=dial.host if tls else None
                 )
         except TimeoutError:
             raise NoWelcome from None
-        return Opened(connection, transport, give_up_at, sock)
+        return Opened(connection, transport, give_up_at, sock, dial)
 
     def _tls_for(self, dial: Dial) -> ssl.SSLContext | None:
         if self._relay and dial.node == RELAY:
@@ -346,9 +365,8 @@ class Session:
             transport.write(data)
 
     def _check_delivery(self, transport: asyncio.Transport, now: float) -> None:
-        """On a lossy path the node's frames may still come, while TCP waits ever longer to resend ours."""
         self._checked_at = now
-        if self._dialer.dial.port and tcp_info(transport).resends >= MOST_RESENDS:
+        if self._dialer.dial.port and is_undelivered(transport):
             self._core.hangup = self._core.hangup or Lost("the node is not getting this worker's bytes")
 
     def _complain_of_dial(self, dial: Dial, why: TallyhouseError) -> None:

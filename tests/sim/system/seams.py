@@ -368,6 +368,7 @@ def simulated(ticking=False, large=False, spooling=False, thronged=False):
         (link, "GroupListener", _group_listener),
         (link.Link, "__hash__", serial),
         (link.Link, "resends", 0),  # there is no kernel to ask
+        (relay_server, "is_undelivered", lambda transport: False),
         (link.Link, "round_trip_s", 0.0),
         (link.Link, "least_round_trip_s", 0.0),
         (link.Link, "_is_local", False),

@@ -243,7 +243,9 @@ class Seen:
         earlier = [self.seal(seal.job_id, number) for number in range(1, seal.round)]
         others = [self.offers.get((seal.job_id, one.round)) for one in earlier if one.key is None]
         has_twin = any(not asked or not other or other == asked for other in others)
-        return late == "carry" or (seal.key is None and has_twin and not self.jobs[seal.job_id].spec.aggregate.votes)
+        return late == "carry" or (
+            seal.key is None and has_twin and not self.jobs[seal.job_id].spec.aggregate.votes
+        )
 
     def held_until(self, seal):
         """When the last of the rounds closed that it may have had to wait for."""

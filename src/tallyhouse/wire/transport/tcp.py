@@ -6,6 +6,8 @@ import socket
 import struct
 from typing import NamedTuple
 
+from tallyhouse.timers import MOST_RESENDS
+
 _TCP_INFO = struct.Struct("2xB65xI76xI")
 
 
@@ -17,6 +19,11 @@ class TcpInfo(NamedTuple):
 
 def tcp_info(transport: asyncio.BaseTransport) -> TcpInfo:
     return TcpInfo() if transport.is_closing() else info_of(transport.get_extra_info("socket"))
+
+
+def is_undelivered(transport: asyncio.BaseTransport) -> bool:
+    """On a lossy path the peer's frames may still come, while TCP waits ever longer to resend ours."""
+    return tcp_info(transport).resends >= MOST_RESENDS
 
 
 def is_local(transport: asyncio.BaseTransport) -> bool:
