@@ -16,6 +16,7 @@ VECTORS = VectorMean(120_000)
 @pytest.mark.parametrize("fanout", [1, 18])
 def test_a_burst_of_large_rounds_does_not_all_start_on_free_slots(aggregate, fanout):
     bench = Bench(aggregate=aggregate, fanout=fanout, deadline=60)
+    bench.surroundings.memory_bytes = 1 << 30  # so that all of them have room
     workers = bench.hire("abc" * 6, slots=64)
     bench.job(2, fanout=1)
     bench.submit(360 // fanout)

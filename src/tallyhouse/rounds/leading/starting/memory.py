@@ -14,7 +14,6 @@ replicated/inputs.py.
 import math
 from collections import Counter
 from collections.abc import Iterable
-from typing import NamedTuple
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
@@ -37,16 +36,12 @@ DEFINITION_SLACK_BYTES = 4096  # by which an update may always grow one
 RECENT_STATES = 64  # about so many, whose mean size is expected
 
 
-class _Reserved(NamedTuple):
-    seats: int  # of the job's last round, that had workers
-    round_bytes: float
-
-
 class Memory:
     def __init__(self, jobs: Jobs, values: ValuesDue, surroundings: Surroundings) -> None:
         self._jobs, self._values, self._surroundings = jobs, values, surroundings
         self._state_bytes: dict[int, float] = {}  # the mean, by job
-        self._reserved: dict[int, _Reserved] = {}  # likewise
+        self._seats: dict[int, int] = {}  # by job: of its last round, that had workers
+        self._reserved: dict[int, float] = {}  # by job, for each of its open rounds
         self._unfilled: dict[int, float] = {}  # by job: reserved, and yet to come
         self._all_unfilled = 0.0
         self._taken: Counter[int] = Counter()  # by job, for the entry being made
@@ -58,14 +53,14 @@ class Memory:
         """Call it for each entry."""
         jobs, held = self._jobs, self._jobs.held_bytes.by_job
         self._excuse_excess()
-        if len(self._state_bytes) > len(jobs):
+        if max(len(self._state_bytes), len(self._seats)) > len(jobs):
+            self._seats = {id: seats for id, seats in self._seats.items() if id in jobs}
             self._state_bytes = {id: mean for id, mean in self._state_bytes.items() if id in jobs}
         self._reserved = {
             id: each for id, each in self._reserved.items() if id in jobs and jobs[id].open_count
         }
         self._unfilled = {
-            id: max(0.0, each.round_bytes * jobs[id].open_count - held.get(id, 0))
-            for id, each in self._reserved.items()
+            id: max(0.0, each * jobs[id].open_count - held.get(id, 0)) for id, each in self._reserved.items()
         }
         self._all_unfilled, self._all_taken = sum(self._unfilled.values()), 0
         self._taken.clear()
@@ -74,8 +69,7 @@ class Memory:
     def rounds_left(self, job: Job, opening: int = 0) -> float:
         """How many more rounds it may open, after so many in this entry."""
         count, held = job.open_count + opening, self._held(job)
-        reserved = self._reserved.get(job.id)
-        each = self._round_bytes(job, reserved.seats if reserved else job.spec.fanout, count)
+        each = self._round_bytes(job, self._seats.get(job.id, job.spec.fanout), count)
         if not each:
             return math.inf
         budget, own = self._surroundings.memory_bytes, held + self._unfilled.get(job.id, 0.0)
@@ -96,12 +90,12 @@ class Memory:
 
     def started(self, job: Job, seats: int, opening: int) -> None:
         """So many of its rounds open in this entry, the last with workers for so many seats."""
-        count = job.open_count + opening
+        count, self._seats[job.id] = job.open_count + opening, seats
         each = self._round_bytes(job, seats, count)
         if each * count > LITTLE_BYTES or job.id in self._reserved:
             unfilled = max(0.0, each * count - self._held(job))
             self._all_unfilled += unfilled - self._unfilled.get(job.id, 0.0)
-            self._reserved[job.id], self._unfilled[job.id] = _Reserved(seats, each), unfilled
+            self._reserved[job.id], self._unfilled[job.id] = each, unfilled
 
     def take(self, job: Job, more: int) -> bool:
         """Whether there is room for a value, or for a state to grow. If so, it is taken."""
@@ -165,7 +159,7 @@ class Memory:
         """One entry may bring as much again, since rounds' last values have no room of their own."""
         if (reserved := self._reserved.get(job.id)) is None:
             return False
-        most = SLACK * reserved.round_bytes * job.open_count
+        most = SLACK * reserved * job.open_count
         return self._jobs.held_bytes.by_job.get(job.id, 0) <= most and self._held(job) + more <= 2 * most
 
     def _has_room(self, job: Job, more: int) -> bool:
