@@ -16,6 +16,7 @@ from tallyhouse.rounds.leading.closing import stencil
 from tallyhouse.rounds.replicated import records, settling, snapshot
 from tallyhouse.rounds.replicated.bulk import openings, submits
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
+from tallyhouse.rounds.replicated.keeping.retention import Retention
 from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.rounds.shard import Shard
 from tallyhouse.wire.calls import ChangeJob, CreateJob, Submit
@@ -156,9 +157,9 @@ def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, ans
         assert sorted(each.place for each in shard.machine.rounds.values()) == [0, *range(29)]
         job = replace(machine.jobs[1], recent=sorted(machine.jobs[1].recent))
         state = asdict(job), state_of(shard.machine)[0], rounds, shard.seal_totals
-        return stored, state, shard.counters, bench.seals
+        return stored, state, shard.counters, bench.seals, Retention(machine)
 
-    in_runs, state, counters, _ = left()
+    in_runs, state, counters, _, retention = left()
     for module, least in (settling, "LONG_RUN"), (stencil, "LEAST_SEALS"), (abridging, "MANY_ROUNDS"):
         monkeypatch.setattr(module, least, 1000)
     monkeypatch.setattr(type(aggregate), "combine_few", lambda *_: None)
@@ -172,9 +173,10 @@ def test_runs_of_seals_leave_what_single_seals_would(monkeypatch, aggregate, ans
         in_order_at = max(each.started + each.elapsed for each in rest[2] if each.round <= seal.round)
         for record in [each for each in in_runs.values() if seal.round in rounds_of(each)]:
             keep_s = fields.get("keep", 86_400 if record.key[4:5] == b"d" else 1e99)
-            assert record.expires >= in_order_at + keep_s - 1e-9
+            assert retention.expiry(record) >= in_order_at + keep_s - 1e-9
         kept_from = in_order_at if seal.round <= 20 else seal.started + seal.deadline
-        assert in_runs[records.seal_key(1, seal.round)].expires >= kept_from + fields.get("keep", 1e99) - 1e-9
+        expiry = retention.expiry(in_runs[records.seal_key(1, seal.round)])
+        assert expiry >= kept_from + fields.get("keep", 1e99) - 1e-9
 
 
 def test_a_stencil_takes_any_text_and_leaves_a_gap_for_each_field():

@@ -52,6 +52,7 @@ def test_rounds_wait_for_room_for_their_values_and_all_complete_once_the_hung_wo
     bench.run(3)
     assert BUDGET // 4 < held(bench) <= BUDGET // 2
     assert "values and saved states" in bench.blocked()
+    assert not bench.shards[1].leader.refusal(bench.shards[1].machine.jobs[1])  # further inputs queue
     bench.elect()
     bench.run(3)
     assert held(bench) <= BUDGET // 2
