@@ -90,10 +90,26 @@ def test_every_leader_of_an_epoch_names_the_same_survivors():
     cluster = Cluster(fanout=1)
     cluster.submit(2)
     shard, term = cluster.shards[1], (FIRST << EPOCH_SHIFT) + 1
+    shard.machine.apply(Entry(FORMAT, shard.machine.clock))
     assert shard.machine.survivors(term) == {0: {1: 2}}
     shard.machine.apply(Entry(FORMAT, shard.machine.clock, term=term))
     third = CheckedSubmit(Submit(job=1, input=b"\0", request=b"third"), 0, Open(1, shard.machine.clock, 0))
     shard.machine.apply(Entry(FORMAT, shard.machine.clock, commands=[third]))
+    shard.machine.apply(Entry(FORMAT, shard.machine.clock))
     shard.restore(shard.snapshot()(), cluster.now)
     assert shard.machine.survivors(term + 1) == {0: {1: 2}}
     assert shard.machine.survivors(SECOND << EPOCH_SHIFT) == {0: {1: 2}, FIRST: {1: 3}}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_round_that_only_the_recovery_may_have_committed_takes_no_old_ticket(is_restored):
+    cluster = Cluster(fanout=1)
+    cluster.submit(2)
+    shard, term = cluster.shards[1], (FIRST << EPOCH_SHIFT) + 1
+    third = CheckedSubmit(Submit(job=1, input=b"\0", request=b"third"), 0, Open(1, shard.machine.clock, 0))
+    shard.machine.apply(Entry(FORMAT, shard.machine.clock, commands=[third]))
+    if is_restored:
+        shard.restore(shard.snapshot()(), cluster.now)
+    assert shard.machine.jobs[1].opened == 3 and shard.machine.survivors(term) == {0: {1: 2}}
+    shard.machine.apply(Entry(FORMAT, shard.machine.clock, term=term))
+    assert shard.machine.survivors(term + 1) == {0: {1: 2}}

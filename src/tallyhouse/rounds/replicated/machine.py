@@ -101,10 +101,12 @@ class Machine(ShardState):
                 notes.sweep(job, entry)
         self.clock = entry.clock
         self.jobs.follow_format(entry.format)
-        self.settled, self.jobs.stopped, self.just_opened = self.seq, [], []
+        if entry.term and epoch(entry.term) != self.epoch:
+            last = self.surely_opened()
+            for job in self.jobs.values():
+                job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, last[job.id]))[-KEPT_EPOCHS:]
+        self.settled, self.jobs.stopped, self.just_opened, self.restored_bounds = self.seq, [], [], {}
         if entry.term:
-            for job in self.jobs.values() if epoch(entry.term) != self.epoch else ():
-                job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, job.opened))[-KEPT_EPOCHS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
         migrations.migrate(self.jobs, self.migrated_to, entry.format)
         self.migrated_to = max(self.migrated_to, entry.format)

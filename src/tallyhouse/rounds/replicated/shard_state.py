@@ -32,6 +32,7 @@ class ShardState:
         self.openings = 0  # so far, each of one job's next rounds
         self.trailed: dict[int, Round] = {}  # the open rounds that keep their values
         self.just_opened: list[Round] = []  # by the last entry
+        self.restored_bounds: dict[int, int] = {}  # `bounds`, until the first entry after a snapshot
         self.sheets: dict[int, _sheet.RoundResults] = {}  # one for each of `rounds`
         self.names = Names()
         self.sweeps = Sweeps()
@@ -69,11 +70,24 @@ class ShardState:
     def seats_held(self) -> int:
         return self.jobs.team_seats.total()
 
+    def bounds(self) -> dict[int, int]:
+        """For each job that opened rounds in the last entry, the round before those."""
+        return self.restored_bounds or {job_of(each.key): each.number - 1 for each in self.just_opened[::-1]}
+
+    def surely_opened(self) -> dict[int, int]:
+        """By job, the last round that no history of this epoch can have opened on another input.
+
+        The last entry may have committed only by a forced recovery, after the lost history had replaced it.
+        """
+        opened = {job.id: job.opened for job in self.jobs.values()}
+        return opened | self.bounds() if self.migrated_to >= 10 else opened
+
     def survivors(self, term: int) -> Survivors:
         """For a leader of this term, whether or not its first entry has been applied."""
         survivors: Survivors = {}
+        last = self.surely_opened() if epoch(term) != self.epoch else {}
         for job in self.jobs.values():
-            ending = [(self.epoch, job.opened)] if epoch(term) != self.epoch else []
+            ending = [(self.epoch, last[job.id])] if last else []
             for ended, opened in (*job.opened_by_epoch, *ending):
                 survivors.setdefault(ended, {})[job.id] = opened
         return survivors

@@ -93,6 +93,7 @@ class _Live(Struct, array_like=True):
     trace: int = 0
     migrated_to: int = 0
     sweeps: Sweeps = field(default_factory=Sweeps)
+    bounds: dict[int, int] = {}
 
 
 class _Body(Struct, array_like=True):
@@ -231,7 +232,7 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.jobs.audit, machine.retiring_runs = AuditLog(live.audit), live.retiring_runs
     machine.settled = live.seq if live.settled is None else live.settled
     machine.trace, machine.migrated_to = live.trace, live.migrated_to
-    machine.sweeps = live.sweeps
+    machine.sweeps, machine.restored_bounds = live.sweeps, live.bounds
     machine.jobs.format = live.migrated_to or version
     for job in jobs:
         machine.jobs.enter(job)
@@ -307,6 +308,7 @@ def _without_parts(machine: Machine) -> _Live:
         machine.trace,
         machine.migrated_to,
         machine.sweeps,
+        machine.bounds(),
     )
 
 
