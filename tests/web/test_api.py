@@ -236,7 +236,7 @@ def test_a_stream_in_any_order_gives_answers_behind_a_slow_round_and_resumes_wit
         job.submit(number, key=number)
     early = list(itertools.islice(first, 3))
     assert sorted((seal["round"], seal["value"]) for _, _, seal in early) == [(1, 1), (3, 3), (4, 4)]
-    assert early[-1][1] == f"{job.id}-1"
+    assert early[-1][1].rpartition("-")[0] == f"{job.id}-1"
     job.cancel(running=True)
     job.close()
     assert [(name, data.get("round")) for name, _, data in first] == [("seal", 2), ("end", None)]

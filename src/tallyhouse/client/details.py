@@ -9,10 +9,11 @@ from typing import Any, TypeVar
 from tallyhouse.client.connection import Deadline
 from tallyhouse.errors import Expired, NotFound
 from tallyhouse.model.explaining.timeline import Times
-from tallyhouse.model.seal import Detail
+from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.witness import latest
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.transfers.blobs import Blobs
-from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadTimes
+from tallyhouse.wire.calls import ReadDetail, ReadDetails, ReadInputs, ReadPage, ReadTimes, RoundRead
 from tallyhouse.wire.pages import read_all
 
 DETAILS = 256  # in one read
@@ -24,6 +25,15 @@ T = TypeVar("T")
 class Details:
     def __init__(self, job_id: int, name: str, forward: Callable[..., Awaitable[Any]], blobs: Blobs) -> None:
         self._id, self._name, self._forward, self.blobs = job_id, name, forward, blobs
+
+    def of(self, seal: SealRecord) -> "Details":
+        """For that very seal, and not for another that has taken its number."""
+
+        def forward(call: RoundRead, *more: Any) -> Awaitable[Any]:
+            call.witness = latest([seal])
+            return self._forward(call, *more)
+
+        return Details(self._id, self._name, forward, self.blobs)
 
     async def one(self, round: int, names: bool, values: bool) -> Detail:
         call = ReadDetail(job=self._id, round=round, names=names, values=values)

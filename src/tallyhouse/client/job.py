@@ -41,6 +41,7 @@ from tallyhouse.model.job import JobInfo, JobSpec, encode_input
 from tallyhouse.model.notes import Meta, checked_amounts
 from tallyhouse.model.question import hashes_in_order, lost_round
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.witness import Witness, latest, of_saved
 from tallyhouse.rounds.replicated import pages
 from tallyhouse.transfers.blobs import Blobs, Data
 from tallyhouse.transfers.store import Store, StoreDown
@@ -303,23 +304,25 @@ class Job:
         return number
 
     async def seals(
-        self, after: int = 0, *, follow: bool = True, timeout: float | None = None
+        self, after: int = 0, *, follow: bool = True, timeout: float | None = None, digest: str | None = None
     ) -> AsyncIterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed.
 
         Without `follow` it stops at the latest seal as of its start. `timeout` bounds the wait for each one.
+        It raises Conflict once a restore or a forced recovery has lost a seal that it gave, or the one that
+        `after` and `digest` name.
         """
         info = None if follow else await self.info()
         until = info.sealed if info else None
-        asked, sealed_by = monotonic(), ""
-        while records := await self._batch(after, sealed_by, until, timeout):
+        asked, witness = monotonic(), of_saved(after, digest)
+        while records := await self._batch(after, witness, until, timeout):
             caught_up = follow and monotonic() - asked > IDLE_S
             unhurried_until = monotonic() + (self.spec.every or 0) - records[-1].elapsed - IDLE_S
             for record in records:
                 yield Seal(await self._whole(record), self.spec, self._details)
             if caught_up and monotonic() < unhurried_until:
                 await self._connection.company()
-            after, asked, sealed_by = records[-1].round, monotonic(), records[-1].cluster
+            after, asked, witness = records[-1].round, monotonic(), latest(records, witness)
         if info:
             warn_of_settled(info)
 
@@ -531,27 +534,20 @@ class Job:
         """A large result is fetched only now, so that a page of seals never holds more than one."""
         if not record.is_stored_apart:
             return record
-        stored = await self._details.pages(record.round, self._connection.deadline(None) if patient else None)
+        deadline = self._connection.deadline(None) if patient else None
+        stored = await self._details.of(record).pages(record.round, deadline)
         return await asyncio.to_thread(pages.with_result, record, self.spec.aggregate, stored)
 
     async def _batch(
-        self, after: int, sealed_by: str, until: int | None, timeout: float | None
+        self, after: int, witness: Witness | None, until: int | None, timeout: float | None
     ) -> list[SealRecord]:
-        """`sealed_by` is the cluster of that round's seal, if it was read. A restore may have lost it."""
+        call = ReadSeals(job=self.id, after=int(after), limit=PAGE, until=until, witness=witness)
         if until is None:
-            seals = await self._next(after, PAGE, self._to_seal(after + 1, timeout))
-        elif after >= until:
+            return await self._poll(call, self._to_seal(after + 1, timeout))
+        if after >= until and not witness:
             return []
-        else:
-            call = ReadSeals(job=self.id, after=int(after), limit=PAGE, until=until)
-            seals = (await self._forward(call, Seals)).seals
-        is_by_another = sealed_by and seals and seals[0].cluster != sealed_by
-        if is_by_another and (await self.seal(after)).cluster != sealed_by:
-            raise Conflict(
-                f"round {after} of {self.name!r} was lost in a restore, and its number has been used again; "
-                "go back to the last seal whose digest still matches"
-            )
-        return seals
+        page: Seals = await self._forward(call, Seals)
+        return page.seals
 
     async def _next(self, after: int, limit: int, deadline: Deadline) -> list[SealRecord]:
         return await self._poll(ReadSeals(job=self.id, after=int(after), limit=limit), deadline)

@@ -65,7 +65,11 @@ class Seal(BaseSeal):
     ) -> None:
         """`blobs` is for the blocking client."""
         super().__init__(record, spec, blobs or details.blobs)
-        self._details = details
+        self._jobs_details = details
+
+    @property
+    def _details(self) -> Details:
+        return self._jobs_details.of(self.record)
 
     async def load(self) -> Any:
         """The value, with every stored part fetched and checked."""

@@ -36,6 +36,7 @@ from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.notes import Meta
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.model.view import View
+from tallyhouse.model.witness import latest, of_saved
 from tallyhouse.transfers.blobs import Data
 from tallyhouse.transfers.store import Nodes
 from tallyhouse.wire.api import (
@@ -277,14 +278,16 @@ class Job:
     def progress(self, round: int | None = None, *, key: Key | None = None) -> Progress:
         return self._loop.run(self._job.progress(round, key=key))
 
-    def seals(self, after: int = 0, *, follow: bool = True, timeout: float | None = None) -> Iterator["Seal"]:
+    def seals(
+        self, after: int = 0, *, follow: bool = True, timeout: float | None = None, digest: str | None = None
+    ) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""
         info = None if follow else self.info()
-        until, sealed_by = info.sealed if info else None, ""
-        while records := self._loop.run(self._job._batch(after, sealed_by, until, timeout)):
+        until, witness = info.sealed if info else None, of_saved(after, digest)
+        while records := self._loop.run(self._job._batch(after, witness, until, timeout)):
             for record in records:
                 yield self._whole(record)
-            after, sealed_by = records[-1].round, records[-1].cluster
+            after, witness = records[-1].round, latest(records, witness)
         if info:
             warn_of_settled(info)
 

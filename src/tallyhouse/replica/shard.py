@@ -95,6 +95,7 @@ from tallyhouse.wire.calls import (
     ReadWaiting,
     Recall,
     ReplicaStatus,
+    RoundRead,
     ShardCall,
     ShardSizes,
     Submit,
@@ -284,6 +285,8 @@ class ShardApp(App):
     async def _answer(self, call: Any) -> Any:
         if self._demand and isinstance(call, Submit | SubmitMany | ChooseVersion):
             self._demand.note_call(call.job, self._clock(), call.version)
+        if isinstance(call, RoundRead) and call.witness:
+            await self._reads.check(call.job, call.witness)
         match call:
             case ReadSeals():
                 return await self._reads.seals(call)

@@ -21,6 +21,7 @@ from tallyhouse.model.export import contributions, export, json_value, summary
 from tallyhouse.model.job import UNDECIDED, JobInfo, version_named
 from tallyhouse.model.question import has_judges, is_seal_of, lost_round, other_judges
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.witness import Witness, from_text, latest
 from tallyhouse.web import large
 from tallyhouse.web.batches import as_submit
 from tallyhouse.web.exchange import KEEP_ALIVE, KEEP_ALIVE_S, Exchange
@@ -91,6 +92,7 @@ async def list_answers(x: Exchange, job: JobInfo) -> bytes:
     def render(page: Seals) -> bytes:
         place.take(seal.round for seal in page.seals)
         cursor = f"{job.id}-{place.after}-{base64.b64encode(bitmaps.pack(place.skip)).decode()}"
+        cursor += _suffix(latest(page.seals, place.witness))
         seals = [Raw(_json(seal, job)) for seal in page.seals]
         return encode({"seals": seals, "ended": page.ended, "cursor": cursor})
 
@@ -98,12 +100,23 @@ async def list_answers(x: Exchange, job: JobInfo) -> bytes:
 
 
 def _cursor_from(text: str, job: JobInfo) -> Cursor:
-    match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})-([0-9A-Za-z+/]*={0,2})", text[:CURSOR_CHARS])
+    start, witness = _without_witness(text[:CURSOR_CHARS])
+    match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})-([0-9A-Za-z+/]*={0,2})", start)
     if not match or len(text) > CURSOR_CHARS or len(match[3]) % 4 or int(match[2]) >= 2**32:
         raise Invalid("the cursor must be that of an earlier reply")
     if int(match[1]) != job.id:
         raise NotFound(f"the cursor is of job {match[1]}, and {job.name!r} is now job {job.id}")
-    return Cursor(int(match[2]), bitmaps.unpack(base64.b64decode(match[3])))
+    return Cursor(int(match[2]), bitmaps.unpack(base64.b64decode(match[3])), witness=witness)
+
+
+def _suffix(witness: Witness | None) -> str:
+    """Of a cursor or an event's id."""
+    return f"-{witness}" if witness else ""
+
+
+def _without_witness(text: str) -> tuple[str, Witness | None]:
+    start, _, end = text.rpartition("-")
+    return (start, witness) if (witness := from_text(end)) else (text, None)
 
 
 @on_job
@@ -211,13 +224,15 @@ async def stream_seals(x: Exchange) -> None:
     After an `error` event or a lost connection, send the last whole event's `id` to any node as
     `Last-Event-ID`. Unless it is `ordered`, answers come as they settle, and some may then come again.
     """
+    witness = None
     if last := x.request.headers.get("Last-Event-ID"):
-        match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})", last)
+        start, witness = _without_witness(last)
+        match = re.fullmatch("([0-9]{1,10})-([0-9]{1,10})", start)
         if not match or max(map(int, match.groups())) >= 2**32:
-            raise Invalid("Last-Event-ID must be the id of an event of this stream, such as 7-120")
+            raise Invalid("Last-Event-ID must be the id of an event of this stream")
         x.query.id, x.query.after = map(int, match.groups())
     x.is_stream, x.response.headers["X-Accel-Buffering"] = True, "no"
-    job, page = await _first_events(x)
+    job, page = await on_job(partial(_first_events, witness))(x)
     while True:
         await x.begin(EVENTS)  # only now, so that a bad start gets a status of its own
         x.hold(len(page.events))
@@ -228,9 +243,8 @@ async def stream_seals(x: Exchange) -> None:
         page = await _next_events(x, job, page.place, KEEP_ALIVE_S)
 
 
-@on_job
-async def _first_events(x: Exchange, job: JobInfo) -> tuple[JobInfo, Events]:
-    return job, await _next_events(x, job, Cursor(x.query.after), 0.0)
+async def _first_events(witness: Witness | None, x: Exchange, job: JobInfo) -> tuple[JobInfo, Events]:
+    return job, await _next_events(x, job, Cursor(x.query.after, witness=witness), 0.0)
 
 
 async def _next_events(x: Exchange, job: JobInfo, place: Cursor, wait: float) -> Events:
@@ -245,7 +259,7 @@ async def _next_events(x: Exchange, job: JobInfo, place: Cursor, wait: float) ->
 
         return await x.site.load.convert(x.job_name, len(raw), unless_large)
 
-    if shared := await x.site.renderings.of(raw, (job.id, place.after, place.skip), render):
+    if shared := await x.site.renderings.of(raw, (job.id, place.after, place.skip, place.witness), render):
         return shared
     return await _rendered(x, job, raw, partial(_events, job, place))
 
@@ -255,7 +269,9 @@ def _events(job: JobInfo, before: Cursor, page: Seals) -> Events:
     place.take(seal.round for seal in page.seals)
     for seal in page.seals:
         passed = max(before.after, min(seal.round, place.after))
-        events.append(event("seal", _json(seal, job), b"id: %d-%d\n" % (job.id, passed)))
+        place.witness = latest([seal], place.witness)
+        id_line = f"id: {job.id}-{passed}{_suffix(place.witness)}\n"
+        events.append(event("seal", _json(seal, job), id_line.encode()))
     return Events(b"".join(events), page.ended, place)
 
 

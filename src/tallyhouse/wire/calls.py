@@ -23,6 +23,7 @@ from tallyhouse.model.question import HASH_BYTES, ORDER_BYTES
 from tallyhouse.model.seal import SealRecord, SourceRound
 from tallyhouse.model.seal_totals import SealTotals
 from tallyhouse.model.teams import Viewer
+from tallyhouse.model.witness import Witness
 
 BATCH_INPUTS = 2048  # of one job, in one call or one log entry
 BATCH_BYTES = limits.MIB  # of those inputs, unless there is only one
@@ -296,7 +297,13 @@ class FindShort(JobCall, kw_only=True):
     """int: the job's latest short round. NotFound if it has had none, and Expired if that is gone."""
 
 
-class ReadSeals(JobCall, kw_only=True):
+class RoundRead(JobCall, kw_only=True):
+    """A read by round number. It is a Conflict if the seal that it names has been lost."""
+
+    witness: Witness | None = None
+
+
+class ReadSeals(RoundRead, kw_only=True):
     """Seals: the rounds after `after`, as soon as there is one; none if `wait` seconds pass first.
 
     A follower answers with what it already has, or else NotLeader. Expired names the oldest round kept.
@@ -315,7 +322,7 @@ class Seals(Struct, array_like=True):
     ended: bool  # the job is closed, and has no round after these
 
 
-class ReadDetail(JobCall, kw_only=True):
+class ReadDetail(RoundRead, kw_only=True):
     """model.seal.Detail of a settled round. A follower answers if it has the round, or else NotLeader."""
 
     round: int
@@ -323,7 +330,7 @@ class ReadDetail(JobCall, kw_only=True):
     values: bool = False
 
 
-class ReadDetails(JobCall, kw_only=True):
+class ReadDetails(RoundRead, kw_only=True):
     """list[Detail | None]: as ReadDetail, for the first of these rounds or more. None has expired."""
 
     rounds: Annotated[list[Annotated[int, Meta(ge=0, le=LAST_ROUND)]], Meta(min_length=1, max_length=256)]
@@ -331,13 +338,13 @@ class ReadDetails(JobCall, kw_only=True):
     values: bool = False
 
 
-class ReadInputs(JobCall, kw_only=True):
+class ReadInputs(RoundRead, kw_only=True):
     """list[bytes | None]: as ReadDetails, of inputs. None was not kept, or has expired."""
 
     rounds: Annotated[list[Annotated[int, Meta(ge=0, le=LAST_ROUND)]], Meta(min_length=1, max_length=256)]
 
 
-class ReadTable(JobCall, kw_only=True):
+class ReadTable(RoundRead, kw_only=True):
     """model.tables.TablePage: the first rounds after `after`. `until` is the last wanted, and has sealed."""
 
     after: Annotated[int, Meta(ge=0, lt=LAST_ROUND)]
@@ -347,13 +354,13 @@ class ReadTable(JobCall, kw_only=True):
     spent: dict[str, int | float] = {}
 
 
-class ReadTimes(JobCall, kw_only=True):
+class ReadTimes(RoundRead, kw_only=True):
     """model.explaining.timeline.Times of a settled round, from the leader."""
 
     round: Annotated[int, Meta(ge=0, le=LAST_ROUND)]
 
 
-class ReadPage(JobCall, kw_only=True):
+class ReadPage(RoundRead, kw_only=True):
     """bytes: one page of the values of a sealed round that has them stored apart. As for ReadDetail."""
 
     round: int
@@ -472,6 +479,7 @@ class ForceRecover(Call, kw_only=True):
     term: int = 0  # the highest that the operator saw. A replica that has passed it does nothing.
     least_epoch: int = 0  # see consensus.ballot.least_epoch_at
     witnesses: list[str] = []  # see consensus.messages.Order
+    author: str = ""  # likewise
 
 
 class AbandonGaps(Call, kw_only=True):

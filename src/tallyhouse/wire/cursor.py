@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec import Struct
 
+from tallyhouse.model.witness import Witness
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
 from tallyhouse.wire.calls import ReadSeals
@@ -17,6 +18,7 @@ class Cursor(Struct):
     after: int = 0  # it wants no round up to this one,
     skip: Bitmap = 0  # nor these, counting from the next,
     until: int | None = None  # nor any past this one
+    witness: Witness | None = None  # of what it has read
 
     @classmethod
     def of(cls, rounds: Iterable[int]) -> "Cursor":
@@ -26,10 +28,9 @@ class Cursor(Struct):
         return cls(first - 1, bitmaps.every(last + 1 - first) & ~bitmaps.of_numbers(numbers - first), last)
 
     def call(self, job: int, limit: int, wait: float) -> ReadSeals:
-        skip = bitmaps.pack(self.skip)
-        return ReadSeals(
-            job=job, after=self.after, limit=limit, wait=wait, ordered=False, skip=skip, until=self.until
-        )
+        call = ReadSeals(job=job, after=self.after, limit=limit, wait=wait, ordered=False, until=self.until)
+        call.skip, call.witness = bitmaps.pack(self.skip), self.witness
+        return call
 
     def take(self, rounds: Iterable[int]) -> None:
         """Note that these have been read."""

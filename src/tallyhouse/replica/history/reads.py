@@ -15,8 +15,9 @@ from msgspec import Raw
 from msgspec.msgpack import encode
 
 from tallyhouse import limits
-from tallyhouse.errors import Expired, Invalid, NotFound, NotLeader
+from tallyhouse.errors import Conflict, Expired, Invalid, NotFound, NotLeader
 from tallyhouse.model.seal import Detail, SealRecord
+from tallyhouse.model.witness import Witness
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
 from tallyhouse.replica.history.recent import RecentSeals
@@ -81,6 +82,27 @@ class Reads:
         else:
             raise NotLeader("only the leader knows what this replica lacks")
         return self._shard.machine.jobs.find(job_id)
+
+    async def check(self, job_id: int, witness: Witness) -> None:
+        """Call it before the read. That shows whether this replica's state is current."""
+        machine = self._shard.machine
+        if not ((job := machine.jobs.get(job_id)) and await self._bears_out(job, witness)):
+            job = await self.job(job_id)
+            if not await self._bears_out(job, witness):
+                raise Conflict(
+                    f"round {witness.round} of {job.name!r} was lost in a restore or a forced recovery, "
+                    "and its number is used again; go back to the last seal whose digest still matches"
+                )
+        if self._shard.machine is not machine:
+            raise NotLeader("this replica has just taken another state")
+
+    async def _bears_out(self, job: Job, witness: Witness) -> bool:
+        """One that has expired cannot be told from any other."""
+        if not job.has_settled(witness.round):
+            return False
+        key = records.seal_key(job.id, witness.round)
+        [body] = self._recent_seals(job, [witness.round]) or await self._archive.get([key])
+        return body is None or witness.is_of(records.seal_decoder.decode(body))
 
     async def seals(self, call: ReadSeals) -> Seals | Raw:
         if call.after < 0 or call.limit < 1 or not call.wait >= 0:
