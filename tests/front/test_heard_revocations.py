@@ -23,7 +23,7 @@ def mesh(tmp_path):
     return mesh
 
 
-def test_they_outlast_older_views_and_give_way_to_a_later_one(mesh):
+def test_they_outlast_older_views_and_a_recovery_that_lost_them(mesh):
     told, view = [], mesh.view
     mesh.on_view = lambda view: told.append((view.version, view.revoked))
     for _ in range(2):
@@ -31,4 +31,4 @@ def test_they_outlast_older_views_and_give_way_to_a_later_one(mesh):
     assert mesh.revocations() == {"early": 3, "late": 9}
     mesh.learn(replace(view, version=5))
     mesh.learn(replace(view, version=1 << 50))  # of a forced recovery, which lost it
-    assert told == [(3, ["early", "late"]), (5, ["early", "late"]), (1 << 50, ["early"])]
+    assert told == [(3, ["early", "late"]), (5, ["early", "late"]), (1 << 50, ["early", "late"])]

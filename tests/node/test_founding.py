@@ -3,12 +3,15 @@ import asyncio
 from msgspec.structs import replace
 
 from tallyhouse.catalog.state import Catalog, Stored
+from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.config.init import init_cluster
 from tallyhouse.config.node import load_node
 from tallyhouse.node.watcher import found_new_shards
 
 
 class DirectMesh:
+    ask_catalog = Mesh.ask_catalog
+
     def __init__(self, view):
         self.catalog = Catalog(Stored(view=view))
         self.links = {(0, "a"): self}

@@ -96,7 +96,8 @@ def _link(number):
 
 
 def _client(number):
-    return schemas(modules("wire.api", "wire.backup", "wire.calls", "wire.transport.link", "model"), number)
+    wire = "wire.api", "wire.backup", "wire.calls", "wire.recoveries", "wire.transport.link"
+    return schemas(modules(*wire, "model"), number)
 
 
 FORMATS = [

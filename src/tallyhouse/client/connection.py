@@ -36,6 +36,7 @@ from tallyhouse.wire.api import (
     Stalling,
 )
 from tallyhouse.wire.calls import Call
+from tallyhouse.wire.recoveries import MOST_PROOFS, Proofs
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial
 from tallyhouse.wire.transport.proxy import Proxy, proxy_for
 
@@ -139,7 +140,7 @@ class Connection(Handler):
     Behind a load balancer, each link has a name of its own for the one address, and reaches any node.
     """
 
-    notices = NewLeader | Stalling
+    notices = NewLeader | Stalling | Proofs
 
     def __init__(
         self, profile: Profile, node: str | None, timeout: float | None, store_above: int | None = None
@@ -159,6 +160,7 @@ class Connection(Handler):
         self._dialers: dict[str, asyncio.Task[None]] = {}
         self._failures: dict[str, TallyhouseError] = {}  # why each node's last dial failed
         self._leaders: dict[int, str] = {}  # by shard
+        self._proofs: list[bytes] = []  # of forced recoveries, so that no node serves it what one abandoned
         self._changed = asyncio.Event()
         self._company = asyncio.Event()
         self._company.set()
@@ -246,7 +248,13 @@ class Connection(Handler):
             asyncio.get_running_loop().call_later(COMPANY_S, self._company.set)
         await self._company.wait()
 
-    def notice(self, link: Link, message: NewLeader | Stalling) -> None:
+    def notice(self, link: Link, message: NewLeader | Stalling | Proofs) -> None:
+        if isinstance(message, Proofs):
+            if news := [each for each in message.signed if each not in self._proofs]:
+                self._proofs = (self._proofs + news)[-MOST_PROOFS:]
+                for peer in self._open_peers():
+                    peer.link.send(Proofs(news))
+            return
         if isinstance(message, Stalling):
             self._lenience_s = max(self._lenience_s, min(MOST_LENIENCE_S, message.seconds))
             return
@@ -318,6 +326,8 @@ class Connection(Handler):
             self._failures[node] = error
         else:
             self._failures.pop(node, None)
+            if self._proofs:
+                link.send(Proofs(self._proofs))
             peer = self._peers[node] = _Peer(node, link, monotonic() - began)
             self._changed.set()
             with contextlib.closing(link):

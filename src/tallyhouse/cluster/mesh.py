@@ -8,12 +8,14 @@ import socket
 import ssl
 from collections.abc import Callable
 from time import monotonic, time
-from typing import Any, NamedTuple
+from types import NoneType
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Raw
 from msgspec.structs import replace
 
 from tallyhouse.catalog.commands import NoteTokens, NoteUse
+from tallyhouse.cluster.recoveries import KnownRecoveries
 from tallyhouse.cluster.tasks import Beats
 from tallyhouse.cluster.token_use import TokenUse
 from tallyhouse.config.node import NodeConfig
@@ -24,7 +26,7 @@ from tallyhouse.formats.numbers import outdated
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View, endpoint
 from tallyhouse.periods import EARLY_S, next_multiple
 from tallyhouse.stalls import Stalls
-from tallyhouse.wire.api import TokenInfo
+from tallyhouse.wire.api import ReadView, RevokeToken, TokenInfo
 from tallyhouse.wire.mesh import (
     ECHO_S,
     IDLE_BEAT_S,
@@ -41,6 +43,7 @@ from tallyhouse.wire.mesh import (
     ViaFollower,
     WorkerCounts,
 )
+from tallyhouse.wire.recoveries import Recoveries, Recovery
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, dial, reason_for
 from tallyhouse.wire.transport.preamble import MAGIC
 
@@ -53,12 +56,15 @@ QUIET_S = 0.5  # and after this much if the kernel has resent in vain
 MOST_RESENDS = 2  # so often, as its next try would be 0.8 s later
 DEAF_S = 0.4  # and after this much from a leader, a gateway asks it to try other paths
 UNLED_S = 0.3  # without a leader, before a client is told to try another node
+ANSWER_S = 1.0
+_ANY_VERSION = 1 << 62  # of a revocation from another epoch, which no view of this one undoes
 _LOOK_S = {"front": LEAD_BEAT_S, "gateway": DEAF_S / 4, "replica": IDLE_BEAT_S}
 _PREAMBLE_AS_FRAME = f"a frame of {int.from_bytes(MAGIC, 'little'):,} bytes"  # as protocols 1 and 2 read it
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
-_Notice = Lead | NewView | Revoked | Update | WorkerCounts | Probe | ViaFollower
+_Notice = Lead | Recoveries | NewView | Revoked | Update | WorkerCounts | Probe | ViaFollower
 
 
 class _Aim(NamedTuple):
@@ -79,6 +85,8 @@ class Mesh(Handler):
         self.obstacles: dict[str, str] = {}  # by node: what an operator must mend before a link can open
         self.stalls = Stalls()  # a gateway or a replica puts its core's here
         self.token_use = TokenUse(config.used)
+        self.recoveries = KnownRecoveries(lambda: self.view)
+        self.on_recoveries: Callable[[], None] = lambda: None
         self.on_view: Callable[[View], None] = lambda view: None
         self.on_notice: Callable[[int, Link, Any], None] = lambda group, link, notice: None
         self.on_opened: Callable[[int, Link], None] = lambda group, link: None
@@ -91,6 +99,8 @@ class Mesh(Handler):
         self._own_born = {index: self.view.born.get(index, 0)} if role == "replica" else {}
         self._revoked: dict[str, int] = {}  # as in Revoked
         self._noted: set[Token] = set()  # those that the catalog has been told of, in this epoch
+        self._unmerged: set[str] = set()  # revocations from another epoch, that the catalog may lack
+        self._settling: asyncio.Task[None] | None = None
         self._noting: asyncio.Task[None] | None = None
         self._dialled_at: dict[tuple[int, str], float] = {}  # when the latest attempt began
         self._leaders: dict[int, tuple[int, Link]] = {}
@@ -124,11 +134,17 @@ class Mesh(Handler):
                     self._probe(awake, now)
                     self._follow_watcher()
                     self._note_tokens(now)
+                    self._settle_recoveries()
         finally:
-            for task in filter(None, [*self._dialers.values(), self._noting]):
+            for task in filter(None, [*self._dialers.values(), self._noting, self._settling]):
                 task.cancel()
 
     def learn(self, view: View) -> None:
+        if self.recoveries.refuses(CATALOG, view.version):
+            return
+        if epoch(view.version) != epoch(self.view.version):
+            older, newer = sorted([view, self.view], key=lambda each: each.version)
+            self._keep_revoked(set(older.revoked).difference(newer.revoked))
         if view.version <= self.view.version:
             view = self.view
         later = {id for id, version in self._revoked.items() if version > view.version}
@@ -143,6 +159,16 @@ class Mesh(Handler):
                 if cause := outdated(link.greeting.to, link.peer, view.formats):
                     link.close(ProtocolError(cause))
             self.on_view(view)
+
+    def hear_of(self, recoveries: list[Recovery]) -> None:
+        if not self.recoveries.learn(recoveries):
+            return
+        for link in self.links.values():
+            link.send(Recoveries(self.recoveries.all))
+        for group, (term, link) in list(self._leaders.items()):
+            if not self.recoveries.may_follow(group, term):
+                self._depose(group, link)
+        self.on_recoveries()
 
     def revocations(self) -> dict[str, int]:
         """As in Revoked."""
@@ -208,12 +234,22 @@ class Mesh(Handler):
                 f"node {self.config.name} reaches no leader of {what}{next(jams, '')}"
             ) from None
 
+    async def ask_catalog(self, call: Any, reply: type[T]) -> T:
+        """A watcher is spared the leader's heartbeats, so this tries each of the catalog's replicas."""
+        for link in [link for (group, _), link in self.links.items() if group == CATALOG]:
+            with contextlib.suppress(Unavailable, TimeoutError):
+                answer: T = await asyncio.wait_for(link.call(call, reply), ANSWER_S)
+                return answer
+        raise Unavailable("the catalog has no leader")
+
     def accept(self, link: Link) -> None:
         if cause := outdated(link.greeting.to, link.peer, self.view.formats):
             raise ProtocolError(cause)
 
     def opened(self, link: Link) -> None:
         self.links[link.greeting.group, link.greeting.to] = link
+        if self.recoveries.all:
+            link.send(Recoveries(self.recoveries.all))
         self.on_opened(link.greeting.group, link)
 
     def closed(self, link: Link) -> None:
@@ -234,18 +270,20 @@ class Mesh(Handler):
         if isinstance(message, NewView):
             self.learn(message.view)
         elif isinstance(message, Revoked):
-            for id, version in message.tokens.items():
-                self._revoked[id] = max(version, self._revoked.get(id, 0))
-            self.learn(self.view)
+            self._hear_revoked(message.tokens)
+        elif isinstance(message, Recoveries):
+            self.hear_of(message.known)
         elif isinstance(message, Probe):
             link.send(message)
             if message.heard:
                 self._relayed_at = monotonic()
         elif not isinstance(message, Lead):
             if isinstance(message, Update):
+                if not self.recoveries.may_follow(group, message.session[0]):
+                    return
                 (self._polling.add if message.stand_by else self._polling.discard)(link)
             self.on_notice(group, link, message)
-        elif not message.leading:
+        elif not (message.leading and self.recoveries.may_follow(group, message.term)):
             self._depose(group, link)
         else:
             term, old = self._leaders.get(group, (-1, link))
@@ -256,6 +294,40 @@ class Mesh(Handler):
                 self._leaders[group] = message.term, link
                 self._note_rest(group, message.resting)
                 self._elected.set()
+
+    def _hear_revoked(self, tokens: dict[str, int]) -> None:
+        for id, version in tokens.items():
+            if epoch(version) < epoch(self.view.version) or version == _ANY_VERSION:
+                self._keep_revoked({id}.difference(self.view.revoked))
+            elif not self.recoveries.refuses(CATALOG, version):
+                self._revoked[id] = max(version, self._revoked.get(id, 0))
+        self.learn(self.view)
+
+    def _keep_revoked(self, ids: set[str]) -> None:
+        """A recovery lost these. But a view on trial may be foreign, and a node may be all that is left."""
+        for id in ids if self.config.requires_checksum else ():
+            if not id.startswith("node-"):
+                self._revoked[id] = _ANY_VERSION
+                self._unmerged.add(id)
+
+    def _settle_recoveries(self) -> None:
+        is_due = self._unmerged or (self.recoveries.all and self.recoveries.uncleared)
+        if (
+            is_due
+            and self._role in ("front", "watcher")
+            and (self._settling is None or self._settling.done())
+        ):
+            self._settling = asyncio.create_task(self._ask_of_recoveries(self.recoveries.uncleared))
+
+    async def _ask_of_recoveries(self, uncleared: list[Recovery]) -> None:
+        """Has the catalog revoke what a recovery lost, and then say whether its own token is good."""
+        with contextlib.suppress(TallyhouseError):
+            for id in sorted(self._unmerged):
+                await self.ask_catalog(RevokeToken(id=id), NoneType)
+                self._unmerged.discard(id)
+            view = await self.ask_catalog(ReadView(), View)
+            good = [each for each in uncleared if each.author not in view.revoked]
+            self.hear_of([replace(each, cleared_in=epoch(view.version)) for each in good])
 
     def _slack_s(self) -> float:
         """How much longer it can go between looks, as it can while every shard rests."""

@@ -41,6 +41,7 @@ class Election:
         self.pre_vote: Ballot | None = None
         self.ballot: Ballot | None = None  # it stays open through later pre-votes, for votes from slow disks
         self.obstacle = ""
+        self.forced: tuple[int, str] | None = None  # the last epoch that it began, and that order's author
         self.extra_s = 0.0  # of patience with a silent leader, while this process is itself starved
         self.consent = Consent(tuning)
         self._placement = placement
@@ -229,6 +230,7 @@ class Election:
             least = max(self.consent.order.least_epoch, epoch(term) + 1)
             term = own_epoch(least, self._placement.rank(self._placement.me)) << EPOCH_SHIFT
             membership = Membership(dict.fromkeys(roll, VACANT))
+            self.forced = epoch(term), self.consent.order.author
         self._writer.change(term=term, vote=self._writer.state.identity)
         self.pre_vote, self._is_hurried, self._has_retried = None, False, False
         self.ballot = self._open(

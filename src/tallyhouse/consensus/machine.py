@@ -28,6 +28,7 @@ class Machine:
         self.corrupt_at = 0  # the entry that the service could not take, or after which it differed,
         self.corrupt_alarm = ""  # and why
         self.is_held_back = False  # by its owner, from serving as leader
+        self.is_fenced = False  # likewise, but its state stays a witness
         self.is_witness = True  # its state has a say in which is the majority's
         self.settled_at = -math.inf  # until then a routine snapshot may wait
         self._log = log
@@ -44,7 +45,7 @@ class Machine:
 
     @property
     def may_serve(self) -> bool:
-        return not (self.corrupt_at or self.is_held_back)
+        return not (self.corrupt_at or self.is_held_back or self.is_fenced)
 
     def digest(self) -> int | None:
         return self.service.digest() if self.is_witness and not self.corrupt_at else None

@@ -14,7 +14,7 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
-from tallyhouse.consensus.ballot import epoch
+from tallyhouse.consensus.ballot import EPOCH_SHIFT, epoch
 from tallyhouse.consensus.disk import Job, Load, Output, Read, Result, Save, Scrub, Snapshot, Stored, Write
 from tallyhouse.consensus.election import Election
 from tallyhouse.consensus.follower import Follower
@@ -181,6 +181,21 @@ class Member:
 
     def hold_back(self, is_held_back: bool) -> None:
         self._machine.hold_back(is_held_back)
+
+    def fence(self, is_fenced: bool) -> None:
+        self._machine.is_fenced, self._is_stirred = is_fenced, True
+
+    def hear_of(self, later_epoch: int, now: float) -> None:
+        """A recovery was forced. It is as if a message had come from there."""
+        if later_epoch > epoch(self._term):
+            self._writer.change(term=later_epoch << EPOCH_SHIFT, vote=0)
+            self._abandon_term(now)
+            self._is_stirred = True
+
+    @property
+    def forced(self) -> tuple[int, str] | None:
+        """The last epoch that it began, and the token that ordered it."""
+        return self._election.forced
 
     def purge(self, now: float) -> None:
         """Soon leave nothing on this disk but the state, and the entries that are yet to be applied."""
@@ -358,6 +373,8 @@ class Member:
             return "waiting for the state of a replica that can apply the log"
         if self._leader and self._machine.is_held_back:
             return "comparing its state with the other replicas' after an upgrade; start any that is down"
+        if self._machine.is_fenced:
+            return "stopped, as its recovery is refused"
         if not self._is_voting():
             return f"catching up from {leader} before it votes"
         return f"catching up from {leader}" if self._follower and now - self._level_at > BEHIND_S else ""

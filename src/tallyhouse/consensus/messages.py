@@ -124,6 +124,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     term: int  # the highest of any replica. One that has passed it ignores the order.
     least_epoch: int = 0
     witnesses: list[str] = []  # must accept the candidate's log, even if that gives them no seat
+    author: str = ""  # the id of the operator's token
 
 
 class Force(_Message, frozen=True, tag="raft.force"):

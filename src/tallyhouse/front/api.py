@@ -157,7 +157,7 @@ class Front:
             case ShardRead():
                 return await self.router.follower(call.shard, call)
             case api.Recover():
-                return await pass_orders(self.router, call)
+                return await pass_orders(self.router, call, caller.id)
             case api.ReadSighting():
                 return await read_sighting(self.router)
 

@@ -9,12 +9,13 @@ from tallyhouse.errors import TallyhouseError
 from tallyhouse.formats.numbers import outdated
 from tallyhouse.model.view import REPLICA_PORT, WATCHER, View, endpoint
 from tallyhouse.wire.mesh import NewView
+from tallyhouse.wire.recoveries import Recoveries
 from tallyhouse.wire.transport.link import Greeting, Handler, dial
 
 
 class Introducer:
     def __init__(self, mesh: Mesh) -> None:
-        self._config = mesh.config
+        self._config, self._recoveries = mesh.config, mesh.recoveries
         self._calls: dict[str, asyncio.Task[None]] = {}  # by node. A dial ends by itself.
 
     def tell(self, view: View, nodes: Iterable[str]) -> None:
@@ -31,5 +32,6 @@ class Introducer:
                 where = endpoint(address, REPLICA_PORT)
                 link = await dial(where, config.client_tls(), greeting, Handler(), WATCHER)
                 if not outdated(node, link.peer, view.formats):  # or it would save only a part
+                    link.send(Recoveries(self._recoveries.all))
                     link.send(NewView(view, is_on_trial))
                 link.close()

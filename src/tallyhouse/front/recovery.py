@@ -24,7 +24,7 @@ async def read_sighting(router: Router) -> Sighting:
     return Sighting(view=view, replicas=seen, obstacles=mesh.obstacles, unbegun=unbegun)
 
 
-async def pass_orders(router: Router, call: Recover) -> list[int]:
+async def pass_orders(router: Router, call: Recover, author: str) -> list[int]:
     async def carry_out(order: Order) -> bool:
         links = router.mesh.links.items()
         replicas = [link for (group, node), link in links if group == order.group and node not in order.gone]
@@ -33,6 +33,7 @@ async def pass_orders(router: Router, call: Recover) -> list[int]:
             force = ForceRecover(
                 gone=order.gone, term=order.term, least_epoch=call.least_epoch, witnesses=order.witnesses
             )
+            force.author = author
             await asyncio.gather(*(link.call(force) for link in replicas))
         return any(had_gaps) or (order.force and bool(replicas))
 

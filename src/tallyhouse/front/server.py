@@ -1,11 +1,12 @@
 """The front's listener: clients' links, their heartbeats, and the bounds on what they may hold."""
 
 import logging
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable
 from time import monotonic
 from typing import Any
 
 from tallyhouse import limits
+from tallyhouse.cluster.recoveries import signed, verified
 from tallyhouse.cluster.tasks import Beats, next_beat
 from tallyhouse.config.tokens import Token
 from tallyhouse.errors import Unauthorized, Unavailable
@@ -24,6 +25,7 @@ from tallyhouse.wire.api import (
 )
 from tallyhouse.wire.calls import DescribeJob, ReadSeals, Seals
 from tallyhouse.wire.frames import decode
+from tallyhouse.wire.recoveries import Proofs
 from tallyhouse.wire.transport.link import Handler, Link, decoder
 
 LINKS = 10_000
@@ -37,7 +39,7 @@ log = logging.getLogger(__name__)
 
 
 class Clients(Handler):
-    calls = ApiCall
+    calls, notices = ApiCall, Proofs
     frame_bytes = limits.CALL_BYTES
 
     def __init__(self, front: Front) -> None:
@@ -74,10 +76,22 @@ class Clients(Handler):
         self.receiving(link)
         if isinstance(call, DescribeCluster) and call.follow:
             self._following.add(link)
+            self.tell_of_recoveries([link])
         reply = self._front.answer(link.greeting.token, call)
         if link.is_older and isinstance(call, Forward) and (kind := _REPLIES.get(type(call.call))):
             return _decoded(reply, kind)
         return reply
+
+    def notice(self, link: Link, message: Proofs) -> None:
+        config = self._front.config
+        self._front.mesh.hear_of(verified(message.signed, config.secret, config.cluster))
+
+    def tell_of_recoveries(self, links: Iterable[Link] = ()) -> None:
+        """By default, all clients. They hear of an epoch before they have any reply from it."""
+        config = self._front.config
+        if proofs := signed(self._front.mesh.recoveries.all, config.secret, config.cluster):
+            for link in links or self._following:
+                link.send(Proofs(proofs))
 
     def tell_of_leader(self, new: Link, former: Link) -> None:
         """The former one has not said that it no longer leads, so its node may be frozen or cut off."""

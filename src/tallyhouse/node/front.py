@@ -24,6 +24,7 @@ async def main(config: NodeConfig, stop: asyncio.Event) -> None:
         web.cut_revoked()
 
     mesh.on_view, mesh.on_succession = cut_revoked, clients.tell_of_leader
+    mesh.on_recoveries = clients.tell_of_recoveries
     mesh.token_use.connected = lambda: clients.token_ids() | web.token_ids()
     http = await web.listen(config.listen(HTTP_PORT))
     server = await listen(config.listen(FRONT_PORT), config.server_tls(), clients)

@@ -6,7 +6,6 @@ import os
 import secrets
 import signal
 from contextlib import closing, suppress
-from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -22,22 +21,21 @@ from tallyhouse.node.sweep import has_foreign_log, keep_sweeping
 from tallyhouse.storage.store import mark_name
 from tallyhouse.wire.api import ReadView
 from tallyhouse.wire.mesh import NewView
+from tallyhouse.wire.recoveries import Recoveries
 from tallyhouse.wire.transport.link import Handler, Link, listen_as_group
 
 VIEW_SAVED = signal.SIGUSR1
 VIEW_REPLACED = signal.SIGUSR2  # every process must start afresh from the saved view
 RETRY_S = 0.5
 TRIAL_RETRY_S = 0.1
-ANSWER_S = 1.0
 
 log = logging.getLogger(__name__)
-T = TypeVar("T")
 
 
 class _Door(Handler):
     """Takes the view from the steward, for a node that knows none of the catalog's present nodes."""
 
-    notices = NewView
+    notices = NewView | Recoveries
 
     def __init__(self, mesh: Mesh) -> None:
         self._mesh = mesh
@@ -48,9 +46,11 @@ class _Door(Handler):
         if link.greeting.to != config.name:
             raise Unauthorized(f"this is node {config.name}, not {link.greeting.to}; check the addresses")
 
-    def notice(self, link: Link, message: NewView) -> None:
+    def notice(self, link: Link, message: NewView | Recoveries) -> None:
         config = self._mesh.config
-        if not message.is_on_trial:
+        if isinstance(message, Recoveries):
+            self._mesh.hear_of(message.known)
+        elif not message.is_on_trial:
             self._mesh.learn(message.view)
         elif message.view.version and not (self._mesh.view.version or config.view().version):
             with suppress(Unavailable, OSError):  # it will be told again
@@ -100,7 +100,7 @@ async def _was_foreign(config: NodeConfig, mesh: Mesh) -> bool:
     while not config.requires_checksum:
         with suppress(TallyhouseError, OSError):
             is_newer = mesh.view.version > config.view().version
-            return end_trial(config, mesh.view if is_newer else await _ask(mesh, ReadView(), View))
+            return end_trial(config, mesh.view if is_newer else await mesh.ask_catalog(ReadView(), View))
         await asyncio.sleep(TRIAL_RETRY_S)
     return False
 
@@ -140,16 +140,7 @@ async def found_new_shards(config: NodeConfig, mesh: Mesh, saved: View, view: Vi
         is_new = group >= len(saved.groups) or saved.born.get(group, 0) != born
         if is_new and config.name in view.groups[group]:
             claim = ClaimFounding(group=group, node=config.name, nonce=nonce, born=born)
-            if members := await _ask(mesh, claim, list[str]):
+            if members := await mesh.ask_catalog(claim, list[str]):
                 # An earlier shard of this number left its mark, by which the empty log would be a lost one.
                 (config.marks / mark_name(config.cluster, config.name, group)).unlink(missing_ok=True)
                 config.allow_founding(group, members)
-
-
-async def _ask(mesh: Mesh, call: ClaimFounding | ReadView, reply: type[T]) -> T:
-    """A watcher is spared the leader's heartbeats, so it tries each of the catalog's replicas."""
-    for link in list(mesh.links.values()):
-        with suppress(Unavailable, TimeoutError):
-            answer: T = await asyncio.wait_for(link.call(call, reply), ANSWER_S)
-            return answer
-    raise Unavailable("the catalog has no leader")

@@ -138,6 +138,21 @@ class Host:
         self._member.hold_back(is_held_back)
         self.poke()
 
+    def fence(self, is_fenced: bool) -> None:
+        """Likewise, for as long as its epoch is refused."""
+        self._member.fence(is_fenced)
+        self.poke()
+
+    def hear_of(self, later_epoch: int, now: float) -> None:
+        """If its log is of an earlier epoch, it then leads no more by a quorum."""
+        self._member.hear_of(later_epoch, now)
+        self.poke()
+
+    @property
+    def forced(self) -> tuple[int, str] | None:
+        """The last epoch that it began, and the token that ordered it."""
+        return self._member.forced
+
     def purge(self, now: float) -> None:
         """Soon take the entries that have been applied off the disk."""
         self._member.purge(now)

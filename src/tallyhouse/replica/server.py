@@ -17,6 +17,7 @@ from tallyhouse.formats.numbers import NewerFormatError, outdated
 from tallyhouse.model.view import CATALOG, REPLICA_PORT, View
 from tallyhouse.replica.app import App
 from tallyhouse.replica.catalog import CatalogApp
+from tallyhouse.replica.epochs import Epochs
 from tallyhouse.replica.host import Host
 from tallyhouse.replica.outdated import refuse_links
 from tallyhouse.replica.priorities import check_priority
@@ -26,6 +27,7 @@ from tallyhouse.wire.api import OnBehalf, ToLeader
 from tallyhouse.wire.calls import ForceRecover, JobCall, PassLead, ReplicaCall, ReplicaStatus
 from tallyhouse.wire.frames import MOST_FRAME_BYTES, decode
 from tallyhouse.wire.mesh import ECHO_S, IDLE_BEAT_S, LEAD_BEAT_S, Lead, Revoked
+from tallyhouse.wire.recoveries import EpochRefused, Recoveries
 from tallyhouse.wire.transport.link import Greeting, Handler, Link, decoder, listen_as_group
 
 HAND_OVER_S = 3.0
@@ -44,7 +46,7 @@ class Server(Handler):
         self.mesh.on_view = self._view_changed
         self.app: App = CatalogApp(self) if group == CATALOG else ShardApp(self)
         self.notices, self.calls = (
-            Message | self.app.notices,
+            Message | Recoveries | EpochRefused | self.app.notices,
             ReplicaCall | OnBehalf | ToLeader | self.app.calls,
         )
         self._told: int | None = None
@@ -68,7 +70,8 @@ class Server(Handler):
             self._send,
             self._flush,
         )
-        self.mesh.stalls = self.host.stalls
+        self._epochs = Epochs(self)
+        self.mesh.stalls, self.mesh.on_recoveries = self.host.stalls, self._epochs.changed
         self.host.set_slowness(self.mesh.view.slowness)
 
     def set_view(self, view: View) -> None:
@@ -96,6 +99,8 @@ class Server(Handler):
         ]:
             old.close()
         self.links.add(link)
+        if self.mesh.recoveries.all:
+            link.send(Recoveries(self.mesh.recoveries.all))
         if self._revoked:
             link.send(Revoked(self._revoked))
         self.mesh.hurry(link.greeting.node)
@@ -113,7 +118,12 @@ class Server(Handler):
 
     def notice(self, link: Link, message: Any) -> None:
         if type(message) in _RAFT:
-            self.host.receive(link.greeting.node, message)
+            if self._epochs.admits(message):
+                self.host.receive(link.greeting.node, message)
+        elif isinstance(message, Recoveries):
+            self.mesh.hear_of(message.known)
+        elif isinstance(message, EpochRefused):
+            self._epochs.hear(link.greeting.node, message)
         else:
             self.app.notice(link, message)
 
@@ -156,6 +166,7 @@ class Server(Handler):
     async def probe(self) -> None:
         while True:
             self._spread_revocations()  # those of the saved view, at the start or once its trial has ended
+            self._epochs.tend()
             before = monotonic()
             await next_beat(PROBE_S)
             now = monotonic()
@@ -175,7 +186,7 @@ class Server(Handler):
 
     async def _manage(self, call: ReplicaCall) -> ReplicaStatus | None:
         if isinstance(call, ForceRecover):
-            order = Order(call.gone, call.term, call.least_epoch, call.witnesses)
+            order = Order(call.gone, call.term, call.least_epoch, call.witnesses, call.author)
             self.host.force_recover(order, monotonic())
             if self.host.status().term <= call.term:
                 self.app.go_on_without(call.gone)
@@ -184,7 +195,7 @@ class Server(Handler):
             self.host.pass_lead(call.heir, monotonic())
             return None
         member = self.host.status()
-        status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm)
+        status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm or self._epochs.alarm)
         status.syncs = self.host.latency.all_syncs
         self.app.describe(status, call.viewer)
         return status
@@ -217,6 +228,7 @@ class Server(Handler):
             link.send(message)
 
     def _flush(self) -> None:
+        self._epochs.after_step()
         term, jam = self.app.leading, self.host.jam(monotonic())
         is_resting = term is not None and self.host.slack_s > 0
         if term != self._told:

@@ -47,7 +47,7 @@ class Config:
     """What the shells ask of a NodeConfig. Every token is good, and there is no TLS."""
 
     cluster, secret, node_token, marks = "sim", b"secret", "token", None
-    anchor = NodeConfig.anchor
+    anchor, log = NodeConfig.anchor, NodeConfig.log
     requires_checksum = True
     settings = SimpleNamespace(joined=0)
 

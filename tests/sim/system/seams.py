@@ -95,6 +95,10 @@ class Host(SimReplica):
         self.member.disconnected(node, self.now)
         self.poke()
 
+    def hear_of(self, later_epoch, now):
+        self.member.hear_of(later_epoch, now)
+        self.poke()
+
     def __getattr__(self, name):
         """Settings, such as `set_nodes`, go straight to the member."""
         return getattr(self.member, name)
