@@ -49,7 +49,7 @@ def save_as_an_earlier_release(config, view):
 def write_log(config, cluster):
     header, _ = Format(cluster, 1).header(1, b"body")
     config.log(1).mkdir()
-    (config.log(1) / "log-1").write_bytes(header + b"body")
+    (config.log(1) / "log-0000000000000001").write_bytes(header + b"body")
 
 
 @pytest.fixture
@@ -227,7 +227,7 @@ def test_another_clusters_files_are_never_swept(config, is_foreign):
     config.save_view(replace(config.view(), version=1, groups=[["b"], ["b"]]))
     header, _ = Format("other" if is_foreign else config.cluster, 1).header(1, b"body")
     config.log(1).mkdir()
-    (config.log(1) / "log-1").write_bytes(header + b"body")
+    (config.log(1) / "log-0000000000000001").write_bytes(header + b"body")
     with pytest.raises(TimeoutError):
         asyncio.run(asyncio.wait_for(keep_sweeping(config), 0.1))
     assert config.log(1).exists() == is_foreign
