@@ -113,7 +113,7 @@ def is_free(where):
     return False
 
 
-def test_a_node_that_returns_after_a_recovery_imposes_nothing(cluster, tmp_path):
+def test_a_node_that_returns_after_a_recovery_imposes_only_its_revocations(cluster, tmp_path):
     cluster.kill("a")
     for number in range(4):
         admin(cluster, "token", "issue", "reader", "--id", f"t{number}")
@@ -133,7 +133,8 @@ def test_a_node_that_returns_after_a_recovery_imposes_nothing(cluster, tmp_path)
         until(lambda: "lost" in admin(cluster, "token", "list"))
     admin(cluster, "token", "revoke", "lost")
     cluster.restart("b")
-    until(lambda: all(cluster.config(name).view().revoked == ["lost"] for name in "abc"))
+    revoked = ["lost", "t0", "t1", "t2", "t3"]
+    until(lambda: all(sorted(cluster.config(name).view().revoked) == revoked for name in "abc"))
     wait_for_status(cluster, serving("abc"))
     with th.connect() as client:
         assert client.job("new", **JOB).id > lost_id

@@ -6,7 +6,8 @@ from tallyhouse.wire.api import DescribeCluster, NewLeader
 
 
 def test_only_the_clients_that_asked_and_are_still_here_are_told_of_a_new_leader():
-    clients, (following, other, gone) = Clients(Mock()), (Mock() for _ in range(3))
+    front = Mock(**{"mesh.recoveries.all": []})
+    clients, (following, other, gone) = Clients(front), (Mock() for _ in range(3))
     for link in following, other, gone:
         clients.answer(link, DescribeCluster(follow=link is not other))
     clients.closed(gone)
