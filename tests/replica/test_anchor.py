@@ -155,6 +155,7 @@ def test_the_kernels_time_namespace_is_allowed_for(tmp_path):
 def test_a_vote_comes_after_the_time_even_if_a_leader_was_just_heard(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "Host", Mock())
     config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock-1")
+    config.log.return_value = tmp_path
     config.view.return_value = Mock(groups=[["a", "b"], ["a", "b"]])
     voter, link = server.Server(config, 1), Mock()
     voter.mesh.links[1, "b"] = link
@@ -192,6 +193,7 @@ def test_a_candidate_takes_a_voters_higher_clock_unless_that_may_have_drifted(
 def test_a_follower_whose_clock_is_ahead_asks_the_leader_and_goes_back(tmp_path, monkeypatch):
     monkeypatch.setattr(server, "Host", Mock())
     config = Mock(data=tmp_path, cluster="test", anchor=lambda group: tmp_path / "clock-1")
+    config.log.return_value = tmp_path
     config.view.return_value = Mock(groups=[["a", "b"], ["a", "b"]])
     follower, link = server.Server(config, 1), Mock(call=AsyncMock(return_value=100.0))
     follower.mesh.links[1, "b"], link.greeting.node = link, "b"

@@ -32,6 +32,7 @@ def test_a_stuck_dial_starts_afresh_when_its_node_dials_in(tmp_path, monkeypatch
     monkeypatch.setattr(mesh, "dial", never_answered)
     config = Mock(**{"addresses_of.return_value": ["127.0.0.1:1"]})
     config.name = "a"
+    config.log.return_value = tmp_path
     config.view.return_value = Mock(groups=[["a", "b", "c"]], holders=lambda group: ["a", "b", "c"])
     replica = server.Server(config, 0)
     asyncio.run(run())
