@@ -196,3 +196,64 @@ def test_a_half_that_hangs_holds_up_no_other_async_call(hire):
     job.cancel(keys=order[:1], running=True)
     eventually(lambda: len(ended) == 2)
     assert pending[order[1]].result(30).value == 7
+
+
+def sorted_in_pieces(tasks):
+    tasks.sort(key=lambda task: -task.input)
+    return [tasks.pop(0).input for _ in range(len(tasks))]
+
+
+def popped(tasks):
+    return [tasks.pop().input for _ in range(len(tasks))]
+
+
+@pytest.mark.parametrize("score", [sorted_in_pieces, popped])
+def test_emptying_its_list_hides_no_change_of_order(hire, score):
+    job = hire(score, batch=4, wait=30, attempts=1)
+    assert [each.result(30).value for each in [job.submit(number) for number in range(4)]] == [0, 1, 2, 3]
+
+
+def test_a_drain_waits_for_no_more_tasks(hire):
+    job = hire(lambda tasks: [1] * len(tasks), batch=4, wait=600, attempts=1)
+    pending = job.submit(0)
+    eventually(lambda: hire.worker._hub.on_app_loop)
+    hire.worker.drain()
+    assert pending.result(30).value == 1
+
+
+def test_a_hung_plain_call_keeps_the_slots_of_the_tasks_that_end_behind_it(hire, client):  # noqa: F811
+    def free():
+        return client.capacity(handler=job.spec.handler).free
+
+    go = threading.Event()
+    job = hire(lambda tasks: go.wait(60) and [1] * len(tasks), batch=2, attempts=1, task_timeout=0.2)
+    slots = hire.worker.slots
+    for number in range(3):
+        assert job.submit(number).result(30).status == "short"
+    eventually(lambda: free() == slots - 3, 30)
+    go.set()
+    eventually(lambda: free() == slots, 30)
+
+
+def test_a_call_is_not_split_past_its_jobs_budget(hire):
+    sizes, called, go = [], threading.Event(), threading.Event()
+
+    def score(tasks):
+        sizes.append(len(tasks))
+        for task in tasks:
+            task.spend(usd=1)
+        if len(sizes) == 1:
+            called.set()
+            go.wait(60)
+            raise ValueError("an unparsable reply")
+        return [1] * len(tasks)
+
+    job = hire(score, batch=4, wait=600, attempts=1)
+    pending = [job.submit(number) for number in range(4)]
+    assert called.wait(30)
+    job.update(budget={"usd": 4})
+    go.set()
+    eventually(lambda: len(sizes) > 1 or not hire.worker._hub.on_app_loop, 30)
+    assert sizes == [4]
+    job.update(budget={"usd": 100})
+    assert [each.result(30).value for each in pending] == [1] * 4

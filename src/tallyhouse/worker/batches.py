@@ -12,20 +12,20 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Set
 from concurrent.futures import Future
 from contextvars import copy_context
-from functools import partial
+from functools import partial, wraps
 from itertools import islice
 from math import inf
 from time import monotonic
 from typing import Any, NamedTuple
 
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Invalid, Unavailable
 from tallyhouse.worker.calls import is_async
 from tallyhouse.worker.hub import Hub
 from tallyhouse.worker.offshoots import is_the_programs
 from tallyhouse.worker.process import log
 from tallyhouse.worker.results import RETRY, of_exception
 from tallyhouse.worker.runners import Coroutines
-from tallyhouse.worker.task import Task
+from tallyhouse.worker.task import Retry, Task, TaskNote
 
 WAIT_S = 0.01
 
@@ -43,6 +43,30 @@ class Batching(NamedTuple):
             raise Invalid(f"a batch of {self.size} needs as many slots, and the worker has {slots}")
         if not isinstance(self.wait_s, int | float) or not 0 <= self.wait_s < inf:
             raise Invalid(f"batch_wait must be a number of seconds, not {self.wait_s!r}")
+
+
+def _watched(change: Any) -> Callable[..., Any]:
+    @wraps(change)
+    def watched(given: "_Given", *args: Any, **options: Any) -> Any:
+        returned = change(given, *args, **options)
+        given.is_reordered |= not given.is_in_order()
+        return returned
+
+    return watched
+
+
+class _Given(list[Task]):
+    """A call's tasks. It notes any change but taking from its front, since emptying it would hide that."""
+
+    def __init__(self, tasks: list[Task]) -> None:
+        super().__init__(tasks)
+        self._tasks, self.is_reordered = tasks, False
+
+    def is_in_order(self) -> bool:
+        return self == self._tasks[len(self._tasks) - len(self) :]
+
+    sort, reverse, pop, remove = map(_watched, (list.sort, list.reverse, list.pop, list.remove))
+    insert, __setitem__, __delitem__ = map(_watched, (list.insert, list.__setitem__, list.__delitem__))
 
 
 class Batches(Coroutines):
@@ -64,6 +88,11 @@ class Batches(Coroutines):
             self._work = SimpleQueue()
             threading.Thread(target=self._main, name="tallyhouse-handler", daemon=True).start()
 
+    def drain(self) -> None:
+        """No more tasks will come, so none waits for them."""
+        self._batching = self._batching._replace(wait_s=0.0)
+        self._hub.app.post(self._start_calls)
+
     async def close(self, wait_s: float) -> None:
         if self._work:
             self._work.put(None)
@@ -77,11 +106,19 @@ class Batches(Coroutines):
         finally:
             del self._answers[task], self._timed_from[task]
             self._gathered.pop(task, None)
-            if answer.cancelled() and not self._work:
+            if answer.cancelled() and self._work:
+                await self._outlast_call(task)
+            elif answer.cancelled():
                 self._cancel_unwanted()
         if isinstance(result, BaseException):
             raise result
         return result
+
+    async def _outlast_call(self, task: Task) -> None:
+        """An ended task keeps its slot while a plain call runs for it, or for nobody: that may have hung."""
+        for call, tasks in list(self._calls.items()):
+            if task in tasks or not any(map(self._is_wanted, tasks)):
+                await asyncio.wait([call])
 
     def _start_calls(self) -> None:
         while not (self._work and self._calls) and (tasks := self._next_batch()):
@@ -130,18 +167,31 @@ class Batches(Coroutines):
         for task in tasks:
             task.forget_input()
         try:
-            results = _listed(await self._call(given := list(tasks)), len(tasks))
-            self._check_order(given, tasks)
+            results = _listed(await self._call(given := _Given(tasks)), len(tasks))
+            self._check_order(given)
         except BaseException as error:
             if is_the_programs(error) or _is_cancelled():
                 raise
             if len(tasks) > 1 and of_exception(error)[0] != RETRY:
-                self._halves.extendleft((tasks[len(tasks) // 2 :], tasks[: len(tasks) // 2]))
+                tasks = await self._within_budget(tasks)
+                self._halves.extendleft(filter(None, (tasks[len(tasks) // 2 :], tasks[: len(tasks) // 2])))
                 return
             results = [error] * len(tasks)
         for task, result in zip(tasks, results, strict=True):
             if self._is_wanted(task):
                 self._answers[task].set_result(result)
+
+    async def _within_budget(self, tasks: list[Task]) -> list[Task]:
+        """Those that may be called again at once. One that has spent the budget waits as after a Retry."""
+        permits = {task: task._send(TaskNote(task.ticket)) for task in tasks if task.is_paid_for}
+        for task, permit in permits.items():
+            try:
+                may_go_on = await permit is not False
+            except Unavailable:
+                may_go_on = False
+            if not may_go_on and self._is_wanted(task):
+                self._answers[task].set_result(Retry("its call failed, and its budget is spent", after=0))
+        return list(filter(self._is_wanted, tasks))
 
     def _excuse(self, tasks: Iterable[Task]) -> None:
         """A call is starting, so these have waited for none that hung. That time is not their own."""
@@ -151,9 +201,9 @@ class Batches(Coroutines):
                 task.loading_s += now - self._timed_from[task]
                 self._timed_from[task] = now
 
-    def _check_order(self, given: list[Task], tasks: list[Task]) -> None:
+    def _check_order(self, given: _Given) -> None:
         """If the handler has sorted its list, its results could be in either order."""
-        if len(given) == len(tasks) and given != tasks:
+        if given.is_reordered or not given.is_in_order():
             why = "a handler with batch= reordered its list of tasks, so it is called again for each half"
             if not self._has_warned:
                 self._has_warned = True

@@ -116,6 +116,7 @@ class Task(Struct, gc=False, eq=False):
     host: Host = LocalHost()  # set when it starts
     state: bytes | None = None  # the last that it has saved on this worker
     has_spent: bool = False  # since it last asked for a permit
+    is_paid_for: bool = False  # it has spent at any time
     permit: Confirmation[bool] | None = None  # to run again: see `WorkerCore.may_run_again`
     lacks_budget: bool = False  # as the last permit said
     is_timed_out: bool = False
@@ -227,6 +228,7 @@ class Task(Struct, gc=False, eq=False):
         It does not wait. What it returns ends once that is counted, with whether the job has budget left.
         """
         sound, fault = sound_amounts("the spend", amounts)
+        self.is_paid_for |= bool(sound)
         if not fault:
             return self._send(TaskNote(self.ticket, amounts=sound))
         if sound:

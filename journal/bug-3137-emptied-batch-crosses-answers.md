@@ -1,0 +1,12 @@
+# Bug 3137: a batch handler that emptied its list got past the check of order
+
+**Found by** an independent tester, a model. **Fixed.**
+
+**How it showed.** A handler sorted its list and took pieces off it, or popped from its end. Every input got another's result, in `complete` seals.
+
+**Cause.** The order was compared only after the call, and only if the length was unchanged.
+
+**Fix.** The list notes any change but taking from its front, and the call is then split. Splitting at every change would punish the right and common `del tasks[:n]`.
+`heapq` changes a list without its methods, so a handler that drains a heap is still unseen.
+
+**Test.** `tests/worker/test_batches.py`.
