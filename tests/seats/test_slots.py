@@ -314,3 +314,21 @@ def test_an_input_does_not_wait_for_a_slot_that_is_busy_with_a_sealed_round():
     bench.submit(job=2)
     bench.run(0.2)
     assert bench.labels(job=2) == {"fresh": 1, "waiting": 1}
+
+
+@pytest.mark.parametrize(
+    ("nodes", "fanout", "slots"),
+    [("aaabbbcc", 5, 32), ("aaaaaabc", 5, 8), ("aaaaaaaa", 5, 8), ("aabbcc", 5, 4), ("abcabcabcabc", 7, 3)],
+)
+@pytest.mark.parametrize("jobs", [1, 3])
+def test_a_round_starts_only_on_slots_of_enough_different_workers(nodes, fanout, slots, jobs):
+    bench = Bench(fanout=fanout, deadline=1.5)
+    for job in range(2, 1 + jobs):
+        bench.job(job, fanout=fanout, deadline=1.5)
+    for index, worker in enumerate(bench.hire(nodes, work_s=1, slots=slots)):
+        worker.work_s += index / 100
+    count = 4 * len(nodes) * slots // fanout // jobs
+    for job in range(1, 1 + jobs):
+        bench.enqueue(count, job)
+    bench.run(6)
+    assert Counter(seal.status for seal in bench.seals) == {"complete": count * jobs}

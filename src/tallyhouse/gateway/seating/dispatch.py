@@ -42,6 +42,8 @@ from tallyhouse.wire.worker import PLAIN_ITEMS, Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
 STACK_BYTES = 64 << 10  # of inputs; a larger one goes alone
+FEW_TIMES = 8  # a submitted round's seats. Of fewer workers, a stack takes only a share of the free slots,
+FEW_SHARE = 4  # one in so many, or the last slots would be on too few workers for any round
 EARLY_S = 0.025  # before its start, a task must be on its way
 LATE_SHARE = 0.25  # of the deadline, after which a worker has not had a fair chance
 GAP_S = 0.014  # between dispatches, at most
@@ -272,13 +274,21 @@ class Dispatch:
             if len(turns) < 2 * count:
                 self._strained_until = max(self._strained_until, bundle.due)
             connections = np.sort(turns[:count])
-            size = min(STACK, _dealing.fewest_slots(roster.table, connections))
+            size = min(
+                self._most_stacked(bundle, count, turns), _dealing.fewest_slots(roster.table, connections)
+            )
             some, keys = self._part(bundle, keys[:size]), keys[size:]
             rows = np.frombuffer(self._seat(some, seats, connections, 0, now), GIVEN)
             roster.pass_turn(need, int(turns[count - 1]))
             self._write([some], _for_each_offer(rows, 1 + len(some.alike)), now)
             self._keeps_waiting(some, now)
         return [self._part(bundle, [key]) for key in keys]
+
+    def _most_stacked(self, round_: Assignment, seats: int, turns: Column) -> int:
+        """How many such rounds the workers whose turn it is may take together."""
+        if _terms(round_).patience == math.inf or not 0 < seats < len(turns) < FEW_TIMES * seats:
+            return STACK
+        return min(STACK, max(1, _dealing.fewest_slots(self._roster.table, turns[:seats]) // FEW_SHARE))
 
     def _part(self, bundle: Assignment, keys: list[int]) -> Assignment:
         """With its share of the bundle's charge."""
@@ -331,6 +341,10 @@ class Dispatch:
         """Those of these seats that wait in each round, which all have this need."""
         roster, need = self._roster, need.untimed
         turns = roster.next_in_ring(need, self._available)
+        if (most := self._most_stacked(stack[0], (stack[0].waiting & seats).bit_count(), turns)) < len(stack):
+            self._offer(stack[:most], need, seats, now)
+            self._offer(stack[most:], need, seats, now)
+            return
         if self._offer_together(stack, need, turns, now):
             return
         given, furthest = [], -1

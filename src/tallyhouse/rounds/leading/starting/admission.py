@@ -3,7 +3,7 @@
 Jobs that need the same workers stand in one line, by priority and weighted share. The job at its head starts
 a round as soon as one of these holds:
 
-- The round's quorum of slots is free, besides those for rounds that have just started. Only workers that
+- Its quorum of workers have a slot free, besides those for rounds that have just started. Only workers that
   exist are counted, so with too few alive a single submit starts, and seals short on time.
 - Its recent rounds had time to spare, and few seats are waiting. A short queue at gateways
   keeps slots from idling between tasks.
@@ -394,7 +394,7 @@ class Admission:
                 ):
                     may_open = False
                 elif ahead:
-                    may_open &= has_slots_to_spare(specs[tag], supply, demand, crowd, ahead)
+                    may_open &= has_slots_to_spare(job, specs[tag], supply, demand, crowd, ahead)
                 elif not has_room(job, specs[tag], supply, demand, crowd, line.flows[tag] if line else None):
                     may_open &= line is not None and (
                         has_waited_enough(specs[tag], supply, demand, crowd, line.flows[tag], clock)
@@ -438,7 +438,7 @@ class Admission:
                     job, need, line, needed_of(spec, supply), (count, count * seats)
                 )
             if ahead:
-                fits = has_slots_to_spare(spec, supply, before, crowd, ahead)
+                fits = has_slots_to_spare(job, spec, supply, before, crowd, ahead)
             else:
                 fits = has_room(job, spec, supply, before, crowd, line.flows[""])
             return not fits or bool(memory_refusal(self._jobs, job, opened + count))

@@ -94,15 +94,29 @@ def _lacking_beside(others: float, spec: JobSpec, supply: Supply, demand: Demand
     return max(lacking, others + demand.untried + needed_of(spec, supply) - supply.room[-1])
 
 
+def _fits_any_dealing(job: Job, spec: JobSpec, supply: Supply, demand: Demand, others: int) -> bool:
+    """Whether enough different workers keep a slot, wherever the seats that are on their way go.
+
+    Room shows only that an even dealing would fit, which will do for a round with time to wait for a task.
+    To leave it one worker short, those seats would have to fill all the others, with one from each round.
+    """
+    short = needed_of(spec, supply) - 1
+    if not (demand.untried or others) or has_spare_time(job):
+        return True
+    seats = min(demand.untried + others, (demand.rounds + others) * (supply.room[0] - short))
+    return any(room - short * depth > seats for depth, room in zip(ROOM_DEPTHS, supply.room, strict=True))
+
+
 def has_slots_to_spare(
-    spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd, ahead: list[Rival]
+    job: Job, spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd, ahead: list[Rival]
 ) -> bool:
     """Whether it can start without taking a slot from the rivals that are ahead of it."""
     needed = needed_of(spec, supply)
     left_free = supply.room[-1] - demand.untried - needed
     leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
     room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
-    return not needed or (left_free >= crowd.taking and seats_lacking(spec, supply, demand, room) <= 0)
+    fits = left_free >= crowd.taking and seats_lacking(spec, supply, demand, room) <= 0
+    return not needed or (fits and _fits_any_dealing(job, spec, supply, demand, crowd.taking))
 
 
 def has_room(
@@ -115,7 +129,7 @@ def has_room(
     seats, queue = min(spec.fanout, supply.seats_at_once), flow.turnover * QUEUE_S if flow else 0.0
     taken = crowd.taking + min(crowd.blocked, queue + supply.stalled)
     if not seats or _lacking_beside(taken, spec, supply, demand) <= 0:
-        return True
+        return not seats or _fits_any_dealing(job, spec, supply, demand, crowd.taking)
     waiting = demand.blocked + crowd.blocked + _lacking_beside(crowd.wanting, spec, supply, demand)
     if flow is None or waiting > max(seats, min(supply.seats_at_once, queue)):
         return False
