@@ -13,9 +13,9 @@ from tallyhouse.config.tokens import team_of
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.backlog import Backlog
 from tallyhouse.gateway.presence.hellos import kind_of
-from tallyhouse.gateway.seating import _dealing
 from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.gateway.seating.claims import Claims
+from tallyhouse.gateway.seating.ring import Ring
 from tallyhouse.gateway.table import Table
 from tallyhouse.liveness.detector import CAP_S, Detector
 from tallyhouse.model.job import ANY_VERSION, Need
@@ -28,7 +28,6 @@ from tallyhouse.wire.worker import Hello
 
 ZONES = 200
 RELAY_LOOK_S = 0.1  # that a frame may wait for a relay to read it
-_GOLDEN = (math.sqrt(5) - 1) / 2
 
 
 class Kind(NamedTuple):
@@ -92,12 +91,8 @@ class Roster:
         self.unanswered = np.zeros(size, "i4")  # results without an outcome
         self.benching = Benching(size)
         self.claims = Claims()
-        self._place = np.zeros(size)
-        self._zone_places = [0.0]
-        self._ring = np.zeros(0, "u2")  # connections, in order of place,
-        self._ring_places: Column | None = None  # and their places, unless some have changed
+        self._ring = Ring(self.zone)
         self._matches: dict[Need, Column] = {}
-        self._cursors: dict[Need, float] = {}
         self.pool = column("pool")  # workers of one kind share a number
         self._pools: dict[Kind, int] = {}
         self._last_pool = 0
@@ -122,7 +117,7 @@ class Roster:
         slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
         all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
         has_returned = np.array([hello.identity != b"" for hello in hellos])
-        self.top, self._ring_places = max(self.top, max(arrivals) + 1), None
+        self.top = max(self.top, max(arrivals) + 1)
         self.capacity[connections], self.extras[connections] = slots, all_extras
         self._takes_several[connections] = [each.notes and each.up_to >= SEATS_PROTOCOL for each in hellos]
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
@@ -201,21 +196,14 @@ class Roster:
     def forget_needs_but(self, needs: set[Need]) -> None:
         for need in self._matches.keys() - needs:
             del self._matches[need]
-            self._cursors.pop(need, None)
+            self._ring.forget(need)
 
     def next_in_ring(self, need: Need, available: Column) -> Column:
         """The available workers that meet the need, starting with the one whose turn it is."""
-        if self._ring_places is None:  # this kind of sort is quick when few are out of place
-            ring = np.concatenate((self._ring, np.arange(len(self._ring), self.top, dtype="u2")))
-            places = self._place.take(ring)
-            order = places.argsort(kind="stable")
-            self._ring, self._ring_places = ring.take(order), places.take(order)
-        first = self._ring_places.searchsorted(self._cursors.get(need, 0.0), "right")
-        turns, count = _dealing.find_turns(self._ring, int(first), available, self.matches(need))
-        return np.frombuffer(turns, "i8", count)
+        return self._ring.turns(need, available, self.matches(need))
 
     def pass_turn(self, need: Need, last: int) -> None:
-        self._cursors[need] = float(self._place[last])
+        self._ring.pass_turn(need, last, self.matches(need), self.live[: self.top])
 
     def note_tasks(
         self, connections: Column, need: Need, keys: list[int], due: float, is_late: bool, now: float
@@ -253,7 +241,6 @@ class Roster:
         census.teams = teams
 
     def _place_in_zones(self, connections: Iterable[int], hellos: Iterable[Hello]) -> None:
-        """Golden-ratio steps spread each zone evenly round the ring, so any stretch has its share of each."""
         by_zone: dict[str, list[int]] = defaultdict(list)
         for connection, hello in zip(connections, hellos, strict=True):
             by_zone[hello.zone].append(connection)
@@ -262,8 +249,7 @@ class Roster:
             self.zone[members] = 0
         for name, members in columns.items():
             zone = self.zone[members] = self._zone_number(name)
-            places = (self._zone_places[zone] + _GOLDEN * np.arange(1, len(members) + 1)) % 1
-            self._place[members], self._zone_places[zone] = places, float(places[-1])
+            self._ring.join(members, zone)
 
     def _zone_number(self, name: str) -> int:
         """When the table is full, a zone that has no workers left gives up its number, or else this is 0."""
@@ -271,7 +257,6 @@ class Roster:
             return self.zones.index(name)
         if len(self.zones) < ZONES:
             self.zones.append(name)
-            self._zone_places.append(len(self.zones) / math.e % 1)
             return len(self.zones) - 1
         number = min(set(range(1, ZONES)) - set(self.zone[self.worker != 0].tolist()), default=0)
         if number:
