@@ -99,3 +99,19 @@ def test_a_peer_that_is_slow_to_read_the_greeting_still_opens_the_link():
                     assert await link.call(7, int) == 7
 
     asyncio.run(run())
+
+
+def test_a_frame_that_a_node_refuses_from_another_is_logged(caplog):
+    class Strict(Echo):
+        frame_bytes = 100
+
+    async def run():
+        with contextlib.closing(await listen(("127.0.0.1", 0), None, Strict())) as server:
+            link = await dial(
+                server.sockets[0].getsockname(), None, Greeting(token="", role="gateway"), Handler()
+            )
+            link.send(bytes(200))
+            await link.ended
+
+    asyncio.run(run())
+    assert "refused a frame" in caplog.text and "over the limit of 100" in caplog.text

@@ -21,11 +21,13 @@ from tallyhouse.gateway.seating.supply import Supplies, matching
 from tallyhouse.model.job import Need
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.mesh import ANYONE, Supply, is_wide
+from tallyhouse.wire.needs import id_of, size_of
 
 FEW_NEEDS = 8  # whose supply is counted for every report; each tag of a panel is one
 RECOUNT_S = 0.0004  # between counts, for each further need,
 UNMET_SHARE = 0.02  # or this share of that if no worker here meets it
 CLAIMS_PER_NEED = 8  # on a supply's workers, that cost a gateway and its leader as much as the supply does
+NEED_BYTES = 1024  # of the tags in a report, that cost as much too
 WIDE_BURST_S = 0.1  # of rest that may be saved up, since a quiet gateway counts only now and then
 URGENT_TIMES = 30  # as often, that a wide panel is counted if it has open rounds, or has gained workers
 AMPLE_WORKERS = 1000  # for every need, each with a free slot,
@@ -54,15 +56,14 @@ class SupplyCounter:
         self._counted_at, self._tasks_at_count = -math.inf, 0  # likewise, of the last count of all
         self._spare_tasks = -1  # that would have left every need with ample slots
 
-    def uncounted_since(self, needs: Container[Need], panels: Container[Need]) -> float:
+    def uncounted_since(self, needs: Container[Need], panels: Container[int]) -> float:
         """Workers that have come since then are missing from one of these counts, so no grace may end.
 
         `panels` are the wide ones that have open rounds.
         """
         outdated = self._outdated.items()
-        return min(
-            (at for need, at in outdated if need in (panels if is_wide(need) else needs)), default=math.inf
-        )
+        times = (at for need, at in outdated if (id_of(need) in panels if is_wide(need) else need in needs))
+        return min(times, default=math.inf)
 
     def is_ample(self, is_strained: bool, now: float) -> bool:
         """`is_strained` if some round has lately had most of the workers that it could, or had to wait."""
@@ -80,7 +81,7 @@ class SupplyCounter:
         self._needs, self._has_new_needs = dict.fromkeys(needs), True
         self._ample_until, self._spare_tasks = -math.inf, -1
 
-    def count(self, rolls: Container[Need], busy: Container[Need], tasks: int, now: float) -> None:
+    def count(self, rolls: Container[int], busy: Container[int], tasks: int, now: float) -> None:
         """`busy` are the panels that have open rounds. Workers have been given so many `tasks` in all."""
         new = self._take_needs() if self._has_new_needs else []
         is_turn = now >= self._due
@@ -140,9 +141,9 @@ class SupplyCounter:
         _, firsts = np.unique(roster.pool[connections], return_index=True)
         return [needs[place] for place in np.flatnonzero(masks[:, connections[firsts]].any(axis=1))]
 
-    def _wide_turns(self, busy: Container[Need], gained: Container[Need], now: float) -> set[Need]:
+    def _wide_turns(self, busy: Container[int], gained: Container[Need], now: float) -> set[Need]:
         def urgency(need: Need) -> float:
-            reasons = (need in busy) + (need in self._outdated or need in gained)
+            reasons = (id_of(need) in busy) + (need in self._outdated or need in gained)
             return (now - self._wide[need]) * math.pow(URGENT_TIMES, reasons)
 
         turns, self._wide_due = set(), max(self._wide_due, now - WIDE_BURST_S)
@@ -155,7 +156,7 @@ class SupplyCounter:
         return turns
 
     def _renew(
-        self, due: list[Need], gained: list[Need], spent: list[Need], rolls: Container[Need], now: float
+        self, due: list[Need], gained: list[Need], spent: list[Need], rolls: Container[int], now: float
     ) -> None:
         counts = supply.count_supply(self._roster, self._leases, due, now, rolls)
         kept = {need: parts for need, parts in self.supplies.items() if need not in counts}
@@ -173,6 +174,8 @@ class SupplyCounter:
                 self._masks = None
             if all(each == _NOBODY for each in parts.values()) and not matching(self._roster, need).any():
                 self._unmet.add(need)
+                if size_of(need) >= NEED_BYTES:  # its parts would only repeat it
+                    counts[need] = {need: _NOBODY}
         self.supplies = kept | counts
 
     def _rest(self, counted: list[Need], has_rolls: bool, now: float) -> None:
@@ -213,8 +216,10 @@ def _has_room(count: Supply) -> bool:
 
 
 def _cost(needs: Iterable[Need]) -> int:
-    return sum(1 + len(need.panel) for need in needs)
+    return sum((1 + len(need.panel)) * (1 + size_of(need) // NEED_BYTES) for need in needs)
 
 
 def _rest_s(counts: dict[Need, Supply]) -> float:
-    return RECOUNT_S * sum(1 + len(each.claims) / CLAIMS_PER_NEED for each in counts.values())
+    claimed = [claim.need for each in counts.values() for claim, _ in each.claims]
+    bulk = sum(size_of(need) // NEED_BYTES for need in (*counts, *claimed))
+    return RECOUNT_S * (len(counts) + len(claimed) / CLAIMS_PER_NEED + bulk)

@@ -24,6 +24,7 @@ from tallyhouse.wire.mesh import (
     SeatSupply,
     Supply,
 )
+from tallyhouse.wire.needs import id_of
 
 NAMED_WORKERS = 256  # of one need, at most, whose ids leaders are told without asking
 DEEPEST = ROOM_DEPTHS[-1]
@@ -35,7 +36,7 @@ Supplies = dict[Need, dict[Need, Supply]]
 
 
 def count_supply(
-    roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[Need] = ()
+    roster: Roster, leases: Leases, needs: Iterable[Need], now: float, rolls: Container[int] = ()
 ) -> Supplies:
     leavers, is_any_benched = leases.leavers, roster.benching.needs_review
     claims = roster.claims.strongest(now, roster.matches)
@@ -94,7 +95,7 @@ def count_supply(
             cause: sum(workers for kind, workers in kinds.items() if meets(kind, need)) if kinds else 0
             for cause, kinds in leases.absent.items()
         }
-        is_called = bool(rolls) and need.untimed.at(ANY_VERSION) in rolls
+        is_called = bool(rolls) and id_of(need.untimed.at(ANY_VERSION)) in rolls
         away, still_connected = away_of(need, matches, math.inf if is_called else NAMED_WORKERS - able)
         has_roll, unheard = is_called or away is not None, (silent[0] + absent[Cause.SILENCE], *silent[1:])
         matching_able = unbenched & roster.able() if claims or need.panel else unbenched

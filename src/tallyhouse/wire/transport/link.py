@@ -272,6 +272,9 @@ class Link(asyncio.Protocol):
             if self.is_receiving:
                 self.handler.receiving(self)
         except TallyhouseError as error:
+            if isinstance(error, ProtocolError) and self.open and self.greeting.role != "client":
+                peer = self.greeting.to if self._dials else self.greeting.node
+                log.error("refused a frame from node %s, and closed the link: %s", peer or "?", error)
             self.close(error)
 
     @cached_property

@@ -21,6 +21,7 @@ from tallyhouse.rounds.leading.seating.homes import is_behind_relays
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.jobs import Jobs
 from tallyhouse.wire.mesh import LONGEST_POLL_S, Claim, Claimant, Supply
+from tallyhouse.wire.needs import page_of
 
 DIVIDE_S = 0.1  # between two divisions
 KEPT_S = 2 * LONGEST_POLL_S  # after a shard's last claim, so that one that is changing gateways is not missed
@@ -83,14 +84,15 @@ class Cells:
         return has_changed
 
     def tell(self, claims: list[Claim]) -> None:
-        """Each goes to its cell's gateways, in place of the last."""
+        """Each goes to its cell's gateways, in place of the last. The strongest do, if they are too large."""
+        claims = sorted(claims, key=lambda claim: -claim.priority)
         cells = [self._cells.get((claim.need.untimed, claim.priority)) for claim in claims]
         placed = [
             (replace(claim, by=cell.own), cell.gateways) if cell else (claim, [])
             for claim, cell in zip(claims, cells, strict=True)
         ]
         for session in self._sessions:
-            theirs = [claim for claim, gateways in placed if not gateways or session in gateways]
+            theirs = page_of(claim for claim, gateways in placed if not gateways or session in gateways)
             if theirs or session.has_claims:
                 session.next_update.claims, session.has_claims = theirs, bool(theirs)
 

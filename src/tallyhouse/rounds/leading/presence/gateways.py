@@ -15,6 +15,7 @@ from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.mesh import ANYONE, LEAD_BEAT_S, RESULT, Load, Report, Supply, Update, job_of
+from tallyhouse.wire.needs import id_of, page_of
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
 
@@ -83,6 +84,9 @@ class Session:
     recalled_in: int = 0  # the serial of the update that ended that
     leeway_s: float = 0.0  # after it was heard, for which it owed no report. Infinite until it is asked.
     has_claims: bool = False  # of this leader's
+    told_needs: set[Need] = field(default_factory=set)  # that it has been asked to count,
+    untold_needs: list[Need] = field(default_factory=list)  # and is about to be
+    full_page_in: int = 0  # the serial of the last update that had no room for them all
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
     peaks: dict[Need, tuple[int, float]] = field(default_factory=dict)  # live workers, and when they fell
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
@@ -126,6 +130,10 @@ class Session:
         """Whether it is a bystander that has answered every update."""
         return self.leeway_s == math.inf
 
+    @property
+    def _has_read_needs(self) -> bool:
+        return not self.unread or self.unread[0][0] > self.full_page_in
+
     def silent_s(self, clock: float) -> float:
         """For how long it has owed a report."""
         return max(0.0, clock - self.heard - self.leeway_s)
@@ -145,14 +153,23 @@ class Session:
             self.is_bystander, self.recalled_in = False, self.next_update.serial
             self.updated_at = -math.inf
 
+    def want(self, needs: list[Need]) -> None:
+        """In place of the last."""
+        unwanted = self.told_needs.difference(needs)
+        self.told_needs -= unwanted
+        self.next_update.unwanted += sorted(map(id_of, unwanted))
+        self.untold_needs = [need for need in needs if need not in self.told_needs]
+
     def has_update(self, clock: float, stale_at: float) -> bool:
         """A gateway with no stake in the shard's rounds is told of them only now and then."""
         if self.updated_at < stale_at and (not self.is_bystander or self.updated_at == -math.inf):
             return True
+        if self.untold_needs and self._has_read_needs:
+            return True
         if (update := self.update) is None:
             return False
         is_urgent = (
-            update.start is not None or update.fills or update.outcomes or update.grant or update.needs
+            update.start is not None or update.fills or update.outcomes or update.grant or update.unwanted
         )
         if is_urgent or update.refused or update.recalls or update.noted or update.claims is not None:
             return True
@@ -168,6 +185,11 @@ class Session:
         if self.next_update.fills:
             self.recall()
         update, self.update = self.next_update, None
+        if self.untold_needs and self._has_read_needs:
+            update.needs = page = page_of(self.untold_needs)
+            self.told_needs.update(page)
+            self.untold_needs = self.untold_needs[len(page) :]
+            self.full_page_in = update.serial if self.untold_needs else 0
         update.stand_by, self.opened_seen = self.is_bystander, 0
         if self.is_resting:
             self.leeway_s = clock - self.heard
