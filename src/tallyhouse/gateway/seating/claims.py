@@ -23,20 +23,20 @@ _Group = tuple[str, int, int]  # a team, a priority, and a bitmap of workers
 class Claims:
     def __init__(self) -> None:
         self._of_shards: dict[int, tuple[float, list[Claim]]] = {}  # each with the time at which they lapse
-        self._of_queue: dict[tuple[Need, int], float] = {}  # likewise, by need and priority
+        self._of_queue: dict[Claim, float] = {}  # likewise
 
     def replace(self, shard: int, claims: list[Claim], until: float) -> None:
         self._of_shards[shard] = until, claims
 
-    def note_waiting(self, need: Need, priority: int, now: float) -> None:
-        self._of_queue[need, priority] = now + CLAIM_S
+    def note_waiting(self, claim: Claim, now: float) -> None:
+        self._of_queue[claim] = now + CLAIM_S
 
     def strongest(self, now: float, matches: Callable[[Need], Column]) -> list[Claim]:
         """`matches` gives the workers of a need."""
         self._of_shards = {shard: held for shard, held in self._of_shards.items() if held[0] > now}
         self._of_queue = {key: until for key, until in self._of_queue.items() if until > now}
         claims = [claim for _, claims in self._of_shards.values() for claim in claims]
-        claims += [Claim(need, priority) for need, priority in self._of_queue]
+        claims += self._of_queue
         claims.sort(key=lambda claim: (-claim.priority, claim.turn))
         return claims if len(claims) <= MOST_CLAIMS else _abridged(claims, matches)
 

@@ -37,7 +37,7 @@ from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S, LONGEST_GRACE_S
 from tallyhouse.wire.bitmaps import Bitmap, union
 from tallyhouse.wire.columns import Column
-from tallyhouse.wire.mesh import HURRY_S, TICK_S, Terms, by_bar, job_of
+from tallyhouse.wire.mesh import HURRY_S, TICK_S, Claim, Terms, by_bar, job_of
 from tallyhouse.wire.worker import PLAIN_ITEMS, Offer
 
 STACK = 9  # tasks in a frame; more would pile aligned jobs onto a few workers, and delay their receipts
@@ -162,7 +162,8 @@ class Dispatch:
                 round_.rank = IMPATIENT
             for need, seats in round_.parts:
                 if round_.waiting & seats:
-                    self._roster.claims.note_waiting(need, terms.priority, now)
+                    claim = Claim(need, terms.priority, is_periodic=terms.patience == math.inf)
+                    self._roster.claims.note_waiting(claim, now)
         self._queue.sort(key=_rank)
         self._roster.benching.tidy(now)
 

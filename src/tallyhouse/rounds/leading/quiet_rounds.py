@@ -10,10 +10,10 @@ import itertools
 import math
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from operator import attrgetter
 
-from tallyhouse.model.job import Need
+from tallyhouse.model.job import JobSpec, Need
 from tallyhouse.model.outcome import FIRST_CODE
 from tallyhouse.rounds.leading.quiet import Bundle, QuietRound, Story, Word
 from tallyhouse.rounds.replicated.state import Round
@@ -37,9 +37,19 @@ class Demand:
 
     rounds: int = 0  # with seats that gateways have yet to try
     untried: int = 0
-    blocked: int = 0  # seats that no free worker can take
+    blocked: int = 0  # seats of submitted rounds that no free worker can take,
+    rated: dict[int, int] = field(default_factory=dict)  # and of those, each job's that has a rate
+
+    def block(self, job: int, spec: JobSpec, seats: int) -> None:
+        """A periodic round's seats hold no input back. Gateways put them in one order with the input's."""
+        if spec.every is None:
+            self.blocked += seats
+            if spec.rate:
+                self.rated[job] = self.rated.get(job, 0) + seats
 
     def add(self, other: "Demand") -> None:
+        for job, seats in other.rated.items():
+            self.rated[job] = self.rated.get(job, 0) + seats
         self.rounds += other.rounds
         self.untried += other.untried
         self.blocked += other.blocked
@@ -165,8 +175,9 @@ class QuietRounds(dict[int, QuietRound]):
         rounds = self.untried | {key: self[key] for key in self.blocked}
         demands: dict[Need, Demand] = {}
         for (bundle, story), count in Counter(map(attrgetter("bundle", "story"), rounds.values())).items():
-            untried, blocked = story.untried.bit_count() * count, story.blocked.bit_count() * count
-            demands.setdefault(bundle.need, Demand()).add(Demand(count if untried else 0, untried, blocked))
+            untried, demand = story.untried.bit_count() * count, demands.setdefault(bundle.need, Demand())
+            demand.add(Demand(count if untried else 0, untried))
+            demand.block(job_of(bundle.keys[0]), bundle.spec, story.blocked.bit_count() * count)
         return demands
 
     def review(self, greeted: float, clock: float) -> list[QuietRound]:

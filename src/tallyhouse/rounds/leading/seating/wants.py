@@ -2,18 +2,20 @@
 
 from typing import NamedTuple
 
-from tallyhouse.model.job import UNDECIDED, Need
+from tallyhouse.model.job import UNDECIDED, JobSpec, Need
 from tallyhouse.rounds.leading.open_rounds import OpenRound, OpenRounds, Seating
 from tallyhouse.rounds.leading.presence.fleet import Fleet
 from tallyhouse.rounds.leading.quiet_rounds import Demand
 from tallyhouse.rounds.leading.seating.seat_table import SeatTable
 from tallyhouse.wire.bitmaps import Bitmap
+from tallyhouse.wire.mesh import job_of
 
 
 class _Waiting(NamedTuple):
     """A round's seats of one need that were waiting for slots at its last look."""
 
     need: Need
+    spec: JobSpec
     table: SeatTable
     undealt: int
     untried: Bitmap  # dealt. Gateways place most of these at once, which calls for no look.
@@ -31,12 +33,12 @@ class Wants:
         """It forgets each round whose seats have all been placed."""
         demands, waiting, self._waiting = self._rounds.quiet.demand(), self._waiting, {}
         for key, parts in waiting.items():
-            for need, table, undealt, dealt, blocked in parts:
+            for need, spec, table, undealt, dealt, blocked in parts:
                 if (untried := undealt + (dealt & table.queued).bit_count()) or blocked:
                     demand = demands.get(need) or demands.setdefault(need, Demand())
                     demand.rounds += bool(untried)
                     demand.untried += untried
-                    demand.blocked += blocked
+                    demand.block(job_of(key), spec, blocked)
                     self._waiting[key] = parts
         return demands
 
@@ -59,7 +61,7 @@ class Wants:
         if waiting := waiting & part.seats.seats:
             table, blocked = open_round.seats, waiting & part.seats.blocked
             undealt, untried = waiting & ~table.queued, waiting & table.queued & ~blocked
-            noted = _Waiting(need, table, undealt.bit_count(), untried, blocked.bit_count())
+            noted = _Waiting(need, part.round.spec, table, undealt.bit_count(), untried, blocked.bit_count())
             self._waiting.setdefault(key, []).append(noted)
         if lacking & part.seats.seats:
             need = part.round.spec.need if need.version == UNDECIDED else need

@@ -6,7 +6,8 @@ a round as soon as one of these holds:
 - Its quorum of workers have a slot free, besides those for rounds that have just started. Only workers that
   exist are counted, so with too few alive a single submit starts, and seals short on time.
 - Its recent rounds had time to spare, and few seats are waiting. A short queue at gateways
-  keeps slots from idling between tasks.
+  keeps slots from idling between tasks. Beside periodic seats it is one for each worker, since gateways can
+  give a job its priority and its share only while some of its seats are there.
 - Others have taken, since it came to the head, as many slots as it would have had to wait for in that queue.
   That counts only once enough workers for its quorum have had a slot come free meanwhile.
 - It can save free slots no longer, a lower priority would take them, and its own open rounds will free the
@@ -128,6 +129,11 @@ class Admission:
         self._aside.discard(job_id)
         self._cancelled.discard(job_id)
 
+    def charge_wave(self, job: Job) -> None:
+        """One of its rounds has gone on to another."""
+        if line := self._lines.get(job.spec.need.untimed):
+            self._charge(line, job, self._first_seats(job.spec))
+
     def begin(self, demand: dict[Need, Demand]) -> None:
         self._demand, self._opened, self._opened_by_job = {}, 0, Counter()
         self._rivals = {}
@@ -189,7 +195,14 @@ class Admission:
             job
         ):
             return True
+        if job.spec.rate and self._has_many_waiting(job):
+            return True
         return self._fleet.versions.holds(job) or self._fleet.throttles.holds(job, clock)
+
+    def _has_many_waiting(self, job: Job) -> bool:
+        """They may all start at once, as when a hung call ends, so its rate allows only a short queue."""
+        waiting = sum(demand.rated.get(job.id, 0) for demand in self._demand.values())
+        return waiting >= max(job.spec.fanout, (job.spec.rate or 0) * QUEUE_S)
 
     def _open_withdrawn(self, clock: float) -> list[Open]:
         """Such rounds need no workers, so they open even in a paused job. It is reviewed again after."""
@@ -306,7 +319,7 @@ class Admission:
             rank = line.jobs[0][0]
             line.catch_up(rank, rivals.front_turn(others, spec.priority))
             if self._is_seen(job, need):
-                turn, lead = line.turn(rank) + more[0] * spec.fanout / spec.weight, line.lead(spec)
+                turn, lead = line.turn(rank) + more[1] / spec.weight, line.lead(spec)
             elif any(rival.claim.team for rival in others) and not self._is_new(job):
                 lead = line.lead(spec)
                 turn = min(line.turn(rank), rivals.last_turn(others, spec.priority) + 2 * lead)
@@ -358,14 +371,22 @@ class Admission:
         spec = job.spec
         line.shares.served(rank)
         self._shares.occupancy.started(spec, count)
-        line.advance(rank, spec.fanout * count * line.stride)
-        line.shares.charge(job.id, spec.priority, spec.weight, spec.fanout * count)
+        self._charge(line, job, count * self._first_seats(spec))
         self._started = max(self._started, line.started)
         line.started = self._started + count * cost_of(spec) / spec.weight
         del self._places[job.id]
         self._opened_by_job[job.id] += count
         if self._opened_by_job[job.id] < min(len(job.queue), job.may_open):
             self._join(line, job)
+
+    def _first_seats(self, spec: JobSpec) -> int:
+        """Those that a round gets as it starts."""
+        seats = min(spec.wave or spec.fanout, spec.fanout)
+        return min(seats, max(self._fleet.able(spec).values(), default=0)) or seats
+
+    def _charge(self, line: Line, job: Job, seats: int) -> None:
+        line.advance(Rank(-job.spec.priority, 0.0), seats * line.stride)
+        line.shares.charge(job.id, job.spec.priority, job.spec.weight, seats)
 
     def _pass(self, job: Job, saved: list[Need], clock: float) -> Open | None:
         choices = self._fleet.versions.choices(job)

@@ -46,6 +46,7 @@ class Crowd(NamedTuple):
     wanting: int = 0  # the same, if as many were free as they could use
     blocked: int = 0  # at gateways
     is_before: bool = False  # one of them is to start a round first
+    is_periodic: bool = False  # one of them takes every slot for which no other seat is waiting
 
 
 ALONE = Crowd()
@@ -54,9 +55,9 @@ UNSEEN = Crowd(wanting=ALL_SLOTS)  # other teams, while gateways lag. They may h
 
 def rivals_in(supply: Supply) -> list[Rival]:
     """For the sum of all gateways' supplies. The oldest word counts, since some of the room is as old."""
-    rivals: dict[tuple[int, Need, int], Rival] = {}
+    rivals: dict[tuple[int, Need, int, bool], Rival] = {}
     for claim, room in supply.claims:
-        name = claim.job, claim.need, claim.priority
+        name = claim.job, claim.need, claim.priority, claim.is_periodic
         if known := rivals.get(name):
             room = tuple(map(sum, zip(room, known.room, strict=True)))
             claim = known.claim if known.claim.turn < claim.turn else claim
@@ -166,7 +167,8 @@ def crowd_of(rivals: list[Rival], own: Claim) -> Crowd:
         taking += min(seats, room[-1])
         if claim.priority >= own.priority:
             wanting, blocked, firsts = wanting + seats, blocked + claim.blocked, firsts + is_before
-    return Crowd(round(taking), round(wanting), blocked, firsts > 0)
+    is_periodic = any(claim.is_periodic for claim, _ in rivals)
+    return Crowd(round(taking), round(wanting), blocked, firsts > 0, is_periodic)
 
 
 def _order(claim: Claim) -> tuple[int, float, int]:

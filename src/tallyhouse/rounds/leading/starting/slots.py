@@ -131,7 +131,8 @@ def has_room(
     if not seats or _lacking_beside(taken, spec, supply, demand) <= 0:
         return not seats or _fits_any_dealing(job, spec, supply, demand, crowd.taking)
     waiting = demand.blocked + crowd.blocked + _lacking_beside(crowd.wanting, spec, supply, demand)
-    if flow is None or waiting > max(seats, min(supply.seats_at_once, queue)):
+    most = supply.seats_at_once if crowd.is_periodic else min(supply.seats_at_once, queue)
+    if flow is None or waiting > max(seats, most):
         return False
     spare = _workers_to_spare(spec, supply)
     return has_spare_time(job) and _held(supply, 2 * SPARE_TIME_SHARE * spec.deadline) <= spare
