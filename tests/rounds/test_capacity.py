@@ -2,25 +2,31 @@ import pytest
 from msgspec.structs import replace
 
 import tallyhouse as th
+from tallyhouse.limits import ROUND_SEATS
 from tallyhouse.model.job import JobSpec
 from tallyhouse.rounds.leading.starting.capacity import check_room
+from tallyhouse.rounds.replicated.state import load_of
 from tallyhouse.testing import LocalCluster
 
 LARGE = JobSpec(handler="h", aggregate=th.Sum(), fanout=2000, every=2, deadline=2)
 QUICK = replace(LARGE, fanout=10, every=0.5)
 
 
+def loads(spec, jobs):
+    return {"": jobs * load_of(spec, ROUND_SEATS)}
+
+
 @pytest.mark.parametrize(("spec", "most"), [(LARGE, 500), (QUICK, 432)])
 def test_the_first_job_past_the_limit_is_refused(spec, most):
-    check_room([spec] * (most - 1), spec, None)
+    check_room(loads(spec, most - 1), spec, None)
     with pytest.raises(th.Overloaded, match="the limit is 700,000"):
-        check_room([spec] * most, spec, None)
+        check_room(loads(spec, most), spec, None)
 
 
 def test_a_shard_past_its_limit_still_lets_a_job_ask_for_less():
-    check_room([LARGE] * 600, replace(LARGE, every=3), LARGE)
+    check_room(loads(LARGE, 600), replace(LARGE, every=3), LARGE)
     with pytest.raises(th.Overloaded):
-        check_room([LARGE] * 600, replace(LARGE, every=1), LARGE)
+        check_room(loads(LARGE, 600), replace(LARGE, every=1), LARGE)
 
 
 def test_a_refused_job_leaves_no_trace_and_fits_once_another_is_closed():

@@ -170,3 +170,22 @@ def test_a_job_with_a_long_period_is_counted_before_each_start():
     assert need in sessions.needs
     bench.run(3)
     assert [counts(seal) for seal in bench.seals] == [{"fresh": 3}] * 2
+
+
+@pytest.mark.parametrize("fields", [{}, {"every": 3600}], ids=["submitted", "periodic"])
+def test_a_create_costs_a_leader_no_more_beside_ten_times_the_jobs(fields):
+    def calls_beside(jobs):
+        bench, calls = Bench(), []
+        add_jobs(bench, jobs, "versions", **fields)
+        shard = bench.shards[1]
+        sys.setprofile(lambda *_: calls.append(1))
+        try:
+            shard.leader.check_room(9999, shard.machine.jobs[2].spec)
+            bench.job(9999, **fields)
+            shard.apply(shard.propose(bench.now), bench.now)
+        finally:
+            sys.setprofile(None)
+        assert 9999 in shard.machine.jobs
+        return len(calls)
+
+    assert calls_beside(300) < 1.5 * calls_beside(30)

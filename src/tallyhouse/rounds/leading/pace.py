@@ -18,6 +18,7 @@ import math
 from collections.abc import Iterable
 
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.starting.totals import Timing
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.replicated.entry import Entry
 from tallyhouse.rounds.replicated.machine import Machine
@@ -57,7 +58,7 @@ class Pacer:
         self._worked_at = clock
         self._results = 0.0  # in about the last second
 
-    def suit(self, specs: list[JobSpec]) -> None:
+    def suit(self, specs: Iterable[JobSpec | Timing]) -> None:
         spans = (min(spec.deadline, max(spec.every or math.inf, spec.deadline / OVERLAPS)) for spec in specs)
         self._slowest = min(spans, default=math.inf) / 10
 

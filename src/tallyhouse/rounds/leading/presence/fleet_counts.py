@@ -22,10 +22,10 @@ class FleetCounts:
         self._sessions = sessions
         self.cells = cells
         self._totals: dict[Need, Supply] = {}
-        self._versions: dict[Need, list[Need]] | None = None
+        self._versions: dict[Need, dict[str | None, None]] = {}
 
     def recount(self) -> None:
-        self._totals, self._versions = {}, None
+        self._totals, self._versions = {}, {}
 
     def total(self, need: Need) -> Supply:
         if need not in self._totals:
@@ -74,7 +74,10 @@ class FleetCounts:
         def count(need: Need) -> int:
             return sum(session.lately_live(need, sessions.judged_at) for session in sessions)
 
-        known = {need for session in sessions for need in (*session.supply, *session.peaks)}
+        known = {need for session in sessions for need in session.peaks}
+        known.update(
+            wanted.at(version) for session in sessions for version in session.versions.get(wanted, ())
+        )
         needs = [need for need in known if need.version != ANY_VERSION and need.at(ANY_VERSION) == wanted]
         return {need.version: _usable_by(spec, need, count) for need in needs}
 
@@ -95,12 +98,11 @@ class FleetCounts:
     def needs_of(self, spec: JobSpec) -> list[Need]:
         if spec.version is not None:
             return [spec.need]
-        if self._versions is None:
-            self._versions = {}
-            for need in dict.fromkeys(need for session in self._sessions for need in session.supply):
-                if need.version != ANY_VERSION:
-                    self._versions.setdefault(need.at(ANY_VERSION), []).append(need)
-        return [spec.need.at(need.version) for need in self._versions.get(spec.need.untimed, [])]
+        if (need := spec.need.untimed) not in self._versions:
+            self._versions[need] = dict.fromkeys(
+                each for one in self._sessions for each in one.versions.get(need, ())
+            )
+        return [spec.need.at(version) for version in self._versions[need]]
 
 
 def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> Supply:

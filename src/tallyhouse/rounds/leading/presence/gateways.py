@@ -88,6 +88,7 @@ class Session:
     untold_needs: list[Need] = field(default_factory=list)  # and is about to be
     full_page_in: int = 0  # the serial of the last update that had no room for them all
     supply: dict[Need, Supply] = field(default_factory=dict)  # by untimed need
+    versions: dict[Need, list[str | None]] = field(default_factory=dict)  # in that, by need at any version
     peaks: dict[Need, tuple[int, float]] = field(default_factory=dict)  # live workers, and when they fell
     zones: list[str] = field(default_factory=list)  # by the gateway's numbers for them
     promised: dict[Need, int] = field(default_factory=dict)  # by untimed need, since its supply changed
@@ -247,10 +248,16 @@ class Session:
             ):
                 self.peaks[need] = supply.staying + absent, clock  # its jobs may have been idle
             self._note_peak(need, supply.staying, clock)
+            if need not in self.supply and need.version != ANY_VERSION:
+                self.versions.setdefault(need.at(ANY_VERSION), []).append(need.version)
             self.supply[need] = supply
         for need in report.dropped:
             self._note_peak(need, 0, clock)
             del self.supply[need]
+            if need.version != ANY_VERSION:
+                self.versions[of_any := need.at(ANY_VERSION)].remove(need.version)
+                if not self.versions[of_any]:
+                    del self.versions[of_any]
 
     def _note_read_inputs(self, applied: int, clock: float) -> None:
         """A few bytes show only the way's delay, and not its rate."""

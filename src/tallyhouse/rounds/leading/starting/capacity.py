@@ -33,11 +33,13 @@ def cost_of_seals(jobs: Jobs, keys: Iterable[int], seals: list[SealRecord]) -> i
     return sum(cost_of(jobs[job].spec) * count for job, count in counts.items() if job in jobs)
 
 
-def check_room(jobs: list[JobSpec], new: JobSpec, old: JobSpec | None) -> None:
-    """Refuse a job, or a change from `old`, that would take the shard past what one process can lead."""
+def check_room(loads: dict[str, float], new: JobSpec, old: JobSpec | None) -> None:
+    """Refuse a job, or a change from `old`, that would take the shard past what one process can lead.
+
+    `loads` are each team's seats a second.
+    """
     more = load_of(new, ROUND_SEATS) - (load_of(old, ROUND_SEATS) if old else 0)
-    load = sum(load_of(spec, ROUND_SEATS) for spec in jobs)
-    own = sum(load_of(spec, ROUND_SEATS) for spec in jobs if spec.team == new.team)
+    load, own = sum(loads.values()), loads.get(new.team, 0.0)
     if more > 0 and not fits(own + more, load + more, SHARD_SEATS_PER_S):
         raise Overloaded(
             f"the shard's jobs ask for {load:,.0f} seats a second and this one for {more:,.0f} more, "
