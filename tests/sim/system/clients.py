@@ -6,9 +6,10 @@ from contextlib import suppress
 from msgspec.msgpack import decode
 
 from tallyhouse import values
+from tallyhouse.aggregates import Sum
 from tallyhouse.errors import Conflict, Expired, JobClosed, NotFound, Overloaded, Unavailable
 from tallyhouse.front.live import count_live
-from tallyhouse.model.job import JobInfo
+from tallyhouse.model.job import JobInfo, JobSpec
 from tallyhouse.model.seal import Detail
 from tallyhouse.wire.api import CountLive
 from tallyhouse.wire.calls import (
@@ -34,6 +35,19 @@ async def until_answered(ask, *arguments):
         with suppress(Unavailable, Overloaded):
             return await ask(*arguments)
         await asyncio.sleep(RETRY_S)
+
+
+async def create_idle_jobs(world, shard):
+    """No checker knows of them. Half name versions that no worker has."""
+    for n in range(world.workload.idle_jobs):
+        own = (
+            {"version": f"old-{n}"}
+            if n % 2
+            else {"seats_per_worker": 2 + n // 2 % 8, "needs": ("x",) * (n > 15)}
+        )
+        spec = JobSpec(handler="answer", aggregate=Sum(), fanout=20, deadline=1, patience=0, **own)
+        call = CreateJob(job=1000 * shard + n, name=f"idle-{shard}-{n}", spec=spec, input=None)
+        await until_answered(world.nodes[0].router.leader, shard, call)
 
 
 class Clients:

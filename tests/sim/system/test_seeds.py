@@ -203,3 +203,10 @@ def test_a_change_of_timing_leaves_a_seed_its_faults(seed, monkeypatch):
     usual, delay = faults(), Network.delay
     monkeypatch.setattr(Network, "delay", lambda self: min(delay(self), delay(self)))
     assert usual and faults() == usual
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("name", ["brisk", "full"])
+def test_no_promise_breaks_beside_idle_jobs(name, seed):
+    simulate(seed, workload=WORKLOADS[name]._replace(idle_jobs=20, quiet_s=2.0))

@@ -110,6 +110,7 @@ class Workload(NamedTuple):
     backlog: int = 0  # if any, the driver only keeps so many inputs unanswered, and no fault strikes a worker
     seats_each: tuple = ()  # a job's `seats_per_worker`
     has_runs: bool = False  # inputs come as those of `enqueue` do
+    idle_jobs: int = 0  # on each shard, that never run. Each has a need of its own.
 
 
 LONG = Workload(

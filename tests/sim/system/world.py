@@ -11,7 +11,7 @@ from tallyhouse.model.view import NodeInfo, View
 from tests.sim.clock import Clock
 from tests.sim.hardware import draw_trips
 from tests.sim.system import promises
-from tests.sim.system.clients import Clients, watch_count
+from tests.sim.system.clients import Clients, create_idle_jobs, watch_count
 from tests.sim.system.copies import Copies
 from tests.sim.system.faults import Faults
 from tests.sim.system.network import Network
@@ -169,6 +169,12 @@ class World:
         self.seen.jobs = {plan.id: plan for plan in self.plan_jobs()}
         jobs = [Clients(self, plan) for plan in self.seen.jobs.values()]
         self._await("the founding", lambda: all(j.created for j in jobs) and all(n.whole for n in self.nodes))
+        if self.workload.idle_jobs:
+            shards = range(1, len(self.view.groups))
+            creates = [self.nodes[0].front.run(create_idle_jobs(self, shard)) for shard in shards]
+            self._await("the idle jobs", lambda: all(task.done() for task in creates))
+            for task in creates:
+                task.result()
         self.seen.trouble.append(Trouble(None, "loss", 0.0, self.clock.now))
         return jobs
 

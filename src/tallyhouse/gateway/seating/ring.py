@@ -6,7 +6,6 @@ behind the cursor and the others ahead of it, so each still has one turn a lap.
 """
 
 import math
-from random import Random
 
 import numpy as np
 
@@ -27,7 +26,7 @@ class Ring:
         self._order = np.zeros(0, "u2")  # connections, in order of place,
         self._places: Column | None = None  # and their places, unless some have changed
         self._cursors: dict[Need, float] = {}
-        self._rng, self._shuffler = Random(0), np.random.RandomState(0)  # no traffic can follow them
+        self._rng = np.random.RandomState(0)  # no traffic can follow it
 
     def join(self, connections: Column, zone: int) -> None:
         """Golden-ratio steps spread each zone evenly."""
@@ -52,7 +51,7 @@ class Ring:
     def pass_turn(self, need: Need, last: int, matches: Column, live: Column) -> None:
         before, cursor = self._cursors.get(need, 0.0), float(self._place[last])
         self._cursors[need], chance = cursor, SHUFFLES * ((cursor - before) % 1 or 1.0)
-        if (drawn := self._rng.random()) < chance:
+        if (drawn := self._rng.random_sample()) < chance:
             members = matches & live
             if drawn * np.count_nonzero(members) < chance * SHUFFLED_WORKERS:
                 self._shuffle(need, true_at(members))
@@ -60,7 +59,7 @@ class Ring:
     def _shuffle(self, need: Need, members: Column) -> None:
         if len(members) < 2:
             return
-        members = self._shuffler.permutation(members)
+        members = self._rng.permutation(members)
         is_behind = self._place[members] <= self._cursors[need]
         cursor = self._cursors[need] = int(np.count_nonzero(is_behind)) / len(members)
         for side, start, end in (members[is_behind], 0.0, cursor), (members[~is_behind], cursor, 1.0):

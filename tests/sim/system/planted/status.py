@@ -7,6 +7,7 @@ from tallyhouse.gateway.presence import roster
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.gateway.seating.benching import Benching
+from tallyhouse.gateway.seating.recounts import SupplyCounter
 from tallyhouse.liveness.detector import Detector
 from tallyhouse.model.job import ANY_VERSION, JobSpec
 from tallyhouse.replica.forwarding import Forwarder
@@ -36,6 +37,7 @@ from tests.sim.system.planted.stories import (
     COUNTED,
     IDLE,
     LONE_SEAT,
+    NEWCOMERS,
     PANEL,
     QUEUE,
     RELAYED,
@@ -44,6 +46,7 @@ from tests.sim.system.planted.stories import (
     SPLIT,
     UNLIKE,
     no_candidates,
+    slow_counts,
     slow_dials,
     slow_moves,
 )
@@ -363,3 +366,12 @@ def versions_are_mixed(meets, worker, need):
 def full_workers_are_candidates(_, offers, open_round, session):
     """It takes every worker that may have several seats to have room for another."""
     return session.offers(open_round.need).seats
+
+
+# An old count is never taken as whole.
+
+
+@bug(SupplyCounter, "_changes", NEWCOMERS.under(slow_counts), WAITING)
+def an_old_count_is_taken_as_whole(changes, *given):
+    changes(*given)
+    return [], []

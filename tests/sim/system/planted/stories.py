@@ -5,8 +5,10 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from tallyhouse.gateway.seating import recounts
 from tallyhouse.rounds.leading.seating import returners
 from tallyhouse.rounds.leading.seating.offers import Offers
+from tallyhouse.rounds.leading.starting import watchlist
 from tallyhouse.worker import dialer, receipts
 from tests.sim.system.planted.bug import Story
 from tests.sim.system.workloads import AIMED, WORKLOADS, Workload
@@ -41,6 +43,16 @@ def second_seats():
     The workers keep no receipts, as the protocol allows, and so run the second seat.
     """
     with patch.object(returners, "KEPT_REPORTS", 0), patch.object(receipts, "KEPT", 0):
+        yield
+
+
+@contextmanager
+def slow_counts():
+    """As if the idle jobs were thousands, and all had work."""
+    with (
+        patch.object(watchlist, "SPARE_NEEDS", 1000),
+        patch.multiple(recounts, RECOUNT_S=0.04, UNMET_SHARE=1),
+    ):
         yield
 
 
@@ -98,6 +110,10 @@ LONE_SEAT = PANEL.but(
 )
 # All answer at once, so that most faults strike between two rounds.
 IDLE = PANEL.but(is_aimed=False, slow_minority=1e-9, fast_s=0.05, periods_s=(0.4,), workers=(9,))
+# Beside idle jobs, workers keep coming, and each round has a seat for every one.
+NEWCOMERS = IDLE.but(
+    "roll_out", idle_jobs=30, workers=(5,), fanout_shares=(1.5,), floors=(0.1,), fault_gaps_s=(0.4,)
+)
 # Workers keep moving and nobody waits for them, so seats reach two workers each.
 CHURN = PANEL.but(
     "sent_away",
