@@ -4,14 +4,17 @@ The hub's thread only hands the work to others. An outage of the store is a `Ret
 and not the handler. So the task frees its slot, and its job slows down, as for any provider.
 """
 
+import logging
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from time import monotonic
 
+from msgspec.structs import replace
+
 from tallyhouse import values
-from tallyhouse.errors import TallyhouseError, TooLarge
+from tallyhouse.errors import Damaged, TallyhouseError, TooLarge
 from tallyhouse.model.source import read_source
 from tallyhouse.transfers.cache import SPOOLED, Held, machine_cache
 from tallyhouse.transfers.store import Body, Store, StoreDown, Unwanted
@@ -30,6 +33,8 @@ from tallyhouse.worker.stored import blobs_of
 from tallyhouse.worker.task import Host, Task
 
 FETCHED: Result = 254, NO_WORD, None  # a kind that is never sent
+
+log = logging.getLogger(__name__)
 
 
 def names_objects(result: Result) -> bool:
@@ -105,21 +110,17 @@ class Carrier:
         return Parcel(result[2] or b"", self._hub.transfers)
 
     def start(self, task: Task, runner: Runner, finish: Finish) -> None:
-        work = (
-            partial(_upload, task, task.parcel)
-            if task.parcel
-            else partial(_fetch, task, _needed(task, runner))
-        )
+        work = partial(_upload, task, task.parcel) if task.parcel else partial(_fetch, task, runner)
         self._hub.transfers.submit(lambda: self._hub.io.post(finish, task, _result_of(work)))
 
     def stop(self, task: Task) -> None:
         """Its transfer sees that for itself."""
 
 
-def _needed(task: Task, runner: Runner) -> list[bytes]:
+def _needed(task: Task, runner: Runner, with_state: bool = True) -> list[bytes]:
     """A handler fetches the blobs that it reads. A command cannot, so it is given them all as files."""
     given = [task.offer.input]
-    if task.offer.extra and task.offer.extra.saved:
+    if with_state and task.offer.extra and task.offer.extra.saved:
         given.append(task.offer.extra.saved)
     if type(runner) is Children and type(runner.program) is Command:
         if task.offer.extra and has_references(source := task.offer.extra.source or b""):
@@ -128,10 +129,17 @@ def _needed(task: Task, runner: Runner) -> list[bytes]:
     return [stub.reference for data in given if (stub := values.stored_value(data))]
 
 
-def _fetch(task: Task, references: list[bytes]) -> Result:
-    blobs = task.blobs
+def _fetch(task: Task, runner: Runner) -> Result:
+    """A state is only a head start. A forced recovery can go back to one that has been swept."""
+    blobs, extra = task.blobs, task.offer.extra
     blobs.store = blobs.store.while_wanted(lambda: not task.cancelled)
-    task.held = list(map(blobs.hold, references))
+    held = {each: blobs.hold(each) for each in _needed(task, runner, with_state=False)}
+    try:
+        held |= {each: blobs.hold(each) for each in _needed(task, runner) if each not in held}
+    except Damaged as error:
+        log.warning("round %d of job %r starts afresh, without its state: %s", task.round, task.job, error)
+        task.offer = replace(task.offer, extra=extra and replace(extra, saved=None))
+    task.held = list(held.values())
     return FETCHED
 
 
