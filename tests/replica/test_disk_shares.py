@@ -16,6 +16,7 @@ from tallyhouse.replica.history import ages
 from tallyhouse.replica.history.disks import Disks
 from tallyhouse.replica.history.growth import Growth
 from tallyhouse.rounds.replicated import records
+from tallyhouse.rounds.replicated.rewind import make_backlog
 from tallyhouse.wire.calls import TrimJob
 from tallyhouse.wire.history import Record
 from tests.rounds.bench import Bench
@@ -96,6 +97,24 @@ def test_an_age_goes_by_the_rounds_that_ran_and_passes_over_expired_ones(shard):
         ]
 
     assert asyncio.run(search()) == [1, 12, 19, 24, 49, 60]
+
+
+def test_an_age_stops_before_a_round_that_a_restore_started_again(shard):
+    bench = Bench()
+    bench.submit()
+    bench.send(1, range(10))
+    job, like = bench.command(TrimJob(job=1, last=1)), bench.seals[0]
+    job.sealed, job.early, again = 2, bytearray([0, 1, 0, 1, 1, 1, 1]), {3: 100, 5: 110, 10: 120}
+    make_backlog(job)
+    job.sealed, job.early = 10, bytearray()
+    seals = [replace(like, round=n, started=again.get(n, n)) for n in range(2, 11)]
+    stored = [Record(seq, records.seal_key(1, s.round), encoded(s), 1.0) for seq, s in enumerate(seals, 1)]
+    archive = shard.start("a", stored)
+
+    async def search():
+        return [await ages.last_started_before(archive, job, time) for time in (1, 50, 105, 115, 125)]
+
+    assert asyncio.run(search()) == [1, 2, 4, 9, 10]
 
 
 def test_units():

@@ -65,6 +65,8 @@ def mark_old_states(job: Job) -> None:
 def make_backlog(job: Job) -> None:
     """No restored input starts without its workers, however it was submitted."""
     job.awaits_workers, job.was_cancelled = not job.ended, False
+    spans = (*job.reopened, (job.sealed + 1, job.sealed + len(job.early)))
+    job.reopened = tuple((first, last) for first, last in spans if last >= max(first, job.trimmed))
     job.queue[:] = [replace(each, is_single=False) if each.is_single else each for each in job.queue]
     if job.spool:
         job.spool.amend(slice(None), lambda terms: terms._replace(is_single=False))

@@ -193,6 +193,8 @@ class Job(Struct, array_like=True):
     untimed: int = 0  # the rounds up to this one were submitted before format 10
     served: tuple[str | None, ...] = ()  # the versions that last were, if known: see replica/served.py
     raises: tuple[Raise, ...] = ()  # since format 10: see keeping/raises.py
+    # Spans, from first to last, in which a restore started rounds in front of others that had settled.
+    reopened: tuple[tuple[int, int], ...] = ()
 
     @property
     def trimmed(self) -> int:
