@@ -2,18 +2,21 @@
 
 import json
 from itertools import count
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 from tallyhouse import values
 from tallyhouse.errors import Invalid
+from tallyhouse.transfers.blobs import Blobs
 from tallyhouse.transfers.cache import machine_cache
 from tallyhouse.wire.objects import Reference, named_by
 from tallyhouse.wire.worker import TICKET_BYTES, Offer
 from tallyhouse.worker import command_files
 from tallyhouse.worker.carrier import Parcel
-from tallyhouse.worker.command import Lines
+from tallyhouse.worker.command import Lines, _source_with_paths
+from tallyhouse.worker.stored import encode_result
 from tallyhouse.worker.task import Task
 
 
@@ -87,3 +90,11 @@ def test_a_spooled_file_stays_while_any_state_names_it(made):
     del latest
     with pytest.raises(FileNotFoundError):
         contents(state)
+
+
+def test_a_sources_file_stays_a_blob_and_its_stored_value_is_loaded(made):
+    file = values.decode(say(asked()[0], value={"$file": str(made)})[2])
+    value = [file, values.decode(encode_result(text := "t" * 2_000_000))]
+    source = Mock(value=value, _spec=Mock(aggregate=Mock(load=lambda value, fetch: list(fetch(value)))))
+    shown = values.to_json(_source_with_paths(source, Blobs(Mock(), 1, caches=True)))
+    assert Path(shown[0]["$blob"]["path"]).read_text() == "made" and shown[1] == text

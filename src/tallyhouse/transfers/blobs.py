@@ -138,6 +138,16 @@ class Blobs:
             return self._read(blob.stub)
         return self.loaded(self._value(blob.stub)) if blob.stub.parts else self._value(blob.stub)
 
+    def with_paths(self, value: Any) -> Any:
+        """Only stored values are loaded. A blob of plain bytes stays one, and gets its file."""
+        return with_blobs_as(self._with_path, value)
+
+    def _with_path(self, blob: Blob) -> Any:
+        if blob.stub.summary is not None:
+            return self.with_paths(self._value(blob.stub))
+        self.path_of(blob)
+        return blob
+
     def each_loaded(self, items: list[Any]) -> Iterator[Any]:
         if len(items) == 1:
             yield self.loaded(items[0])

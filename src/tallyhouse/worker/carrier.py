@@ -180,7 +180,7 @@ class Saves:
         def upload() -> None:
             outcome: bytes | Answer
             try:
-                outcome = parcel.send(blobs_of(self._host.credentials, ticket).store)
+                outcome = parcel.send(blobs_of(self._host, ticket).store)
             except Exception as error:
                 outcome = Answer(str(error) or type(error).__name__, is_outage=isinstance(error, StoreDown))
             self._hub.io.post(self._end, ticket, serial, outcome)

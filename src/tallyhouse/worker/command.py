@@ -18,9 +18,10 @@ from io import BufferedReader, FileIO
 from itertools import count
 
 from tallyhouse import limits, values
+from tallyhouse.client.seal import BaseSeal
 from tallyhouse.errors import Invalid
 from tallyhouse.model.notes import sound_amounts
-from tallyhouse.transfers.blobs import with_blobs_as
+from tallyhouse.transfers.blobs import Blobs, with_blobs_as
 from tallyhouse.wire.worker import ABSTAINED, ERROR
 from tallyhouse.worker.children import FILE_TAG, LAST_WORDS_S, QUICK_BYTES
 from tallyhouse.worker.command_files import with_files
@@ -124,7 +125,7 @@ class Lines:
         if task.source:
             fields["source"] = shown = task.source.to_dict()
             if task.source._has_blobs:
-                shown["value"] = values.to_json(task.source.load())
+                shown["value"] = values.to_json(_source_with_paths(task.source, task.blobs))
         self._has_store = task.host.has_store
         fields["saved"] = _json_for(task, task.saved)
         asked = {"task_id": self._task_id, **fields, "input": _json_for(task, task.input)}
@@ -228,6 +229,10 @@ def _json_for(task: Task, value: object) -> object:
     if task.has_files:
         with_blobs_as(task.blobs.path_of, value)
     return values.to_json(value)
+
+
+def _source_with_paths(source: BaseSeal, blobs: Blobs) -> object:
+    return source._spec.aggregate.load(source.value, partial(map, blobs.with_paths))
 
 
 def _failures_in(reply: dict[str, object]) -> dict[str, object]:

@@ -5,16 +5,17 @@ passes through no pipe. The worker uploads it from there: see carrier.py.
 """
 
 from functools import lru_cache
+from typing import Any, Protocol
 
 import msgspec
 from msgspec import Struct
 
 from tallyhouse import limits, values
 from tallyhouse.config.profile import Profile
-from tallyhouse.errors import Invalid
+from tallyhouse.errors import Forbidden, Invalid, Unauthorized, Unavailable
 from tallyhouse.transfers.blobs import Blobs
 from tallyhouse.transfers.cache import VARIABLE, machine_cache
-from tallyhouse.transfers.http import Chunks
+from tallyhouse.transfers.http import Chunks, Host
 from tallyhouse.transfers.spilling import is_model, spill_result, spill_state
 from tallyhouse.transfers.store import Nodes, Store
 from tallyhouse.wire.objects import Access
@@ -28,9 +29,31 @@ class Credentials(Struct, array_like=True):
     identity: bytes
 
 
-def blobs_of(credentials: bytes, ticket: bytes) -> Blobs:
-    nodes, identity = _nodes_of(credentials)
-    store = Store(nodes, Access(ticket=ticket, identity=identity), PATIENCE_S)
+class Holder(Protocol):
+    credentials: bytes  # which change with the worker's token, and with the cluster's nodes
+
+
+class _PresentNodes(Nodes):
+    """Each call has the worker's present credentials. A token that is being replaced is an outage."""
+
+    def __init__(self, holder: Holder) -> None:
+        self._holder, self.cluster = holder, _nodes_of(holder.credentials)[0].cluster
+
+    def call(self, path: str, call: Access, reply: Any, patience_s: float) -> tuple[Host, Any]:
+        try:
+            return _nodes_of(self._holder.credentials)[0].call(path, call, reply, patience_s)
+        except Forbidden:
+            raise
+        except Unauthorized as error:
+            raise Unavailable(str(error)) from None
+
+    def demote(self, host: Host) -> None:
+        _nodes_of(self._holder.credentials)[0].demote(host)
+
+
+def blobs_of(holder: Holder, ticket: bytes) -> Blobs:
+    identity = _nodes_of(holder.credentials)[1]
+    store = Store(_PresentNodes(holder), Access(ticket=ticket, identity=identity), PATIENCE_S)
     return Blobs(store, int.from_bytes(ticket[:4], "little"), caches=True)
 
 

@@ -156,7 +156,7 @@ class Task(Struct, gc=False, eq=False):
 
     @property
     def blobs(self) -> Blobs:
-        return blobs_of(self.host.credentials, self.ticket)
+        return blobs_of(self.host, self.ticket)
 
     @property
     def has_files(self) -> bool:
