@@ -19,7 +19,7 @@ But for a gateway's, the reserve lies beyond each limit, so that a lone team can
 **What no fix can do.**
 - `serve --trust-view` takes an operator's word for a view that names no cluster. A foreign one can be byte for byte what the lost catalog last made, and its replicas' logs may lack that entry.
   The option needs the node's folder, which holds the secret that signs every token. The `recover` that follows puts back every revocation in the surviving log: see the last test in `tests/catalog/test_recovered.py`.
-- A secret of no known shape or name cannot be told from other text in a handler's error. Only dropping the errors would hide it.
+- A secret of no known shape or name cannot be told from other text in a handler's error. Only dropping the errors would hide it. To send only an error's type and place has not been tried, and the bug is still open in 0.9.0. `explain` would lose its quotes, and `map` the text by which it knows a provider's outage.
 - A deleted job's name stays in the audit log, since that must say what was deleted.
 - A bounded log cannot name the subjects of unboundedly many events. A token that deletes thousands of jobs leaves their number and times, and only the latest names.
 

@@ -15,6 +15,8 @@
 
 **What no fix can do.** `source,quelle` above sentences that start with capitals has the very form of `source,mt` or `en,de`, which are ordinary headers, and `label,x` above `3,5` is a file of two columns. See `tests/known/test_527_usual_word_first.py`.
 
+**Still open in 0.9.0.** One more rule was weighed, by reading only: doubt a row that is one known word in two languages, however it is spelt. It would ask about `source,quelle`, but also about `question,frage`, which `test_phrase_books.py` holds to be an ordinary header, and it cannot know rarer languages.
+
 **Tests.** `tests/client/test_changing_files.py` and `test_phrase_books.py`.
 
 **Cost.** Each pass over a large file hashes it; not measured. A table of sentences alone, under capitalised names of which none is a known one, now needs `--header`, `--key` or `--input`.
