@@ -9,7 +9,7 @@
 
 The report had only partial votes. A vote with `quorum=0.6` is `complete` when it is cut, and was just as wrong, so the rule covers it.
 
-**Where the facts come from.** A key's record has neither the count nor the cause of closing. New fields would grow every record, and say nothing of old ones. So the seal is read instead: for a partial round under `retry`, and for a thin one that has earlier rounds. The record of a cut round leaves out its `needs`, which has always meant "read the seal".
+**Where the facts come from.** A key's record has neither the count nor the cause of closing. New fields would grow every record, and say nothing of old ones. So the seal is read instead: for a partial round under `retry`, and for a thin one that has earlier rounds. The record of a round that a cancel closed leaves out its `needs`, which has always meant "read the seal".
 
 **Dropped.** To call every round that a cancel closed cut would pay again for complete means. To prefer any uncut round to a fuller cut one would thin a grade.
 

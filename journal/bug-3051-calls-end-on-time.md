@@ -29,7 +29,7 @@ Three waves of 16,000 submits, with the client and a cluster of three nodes on t
 | --- | --- | --- |
 | Before | 9.1, 14.6, 15.4 | 595 `Overloaded` |
 | After | 6.4, 7.0, 7.5 | All taken |
-FLOODROWS
+
 **Cost.** A client with a round trip of 0.2 s makes at most about 5,000 single submits a second to one job. Many clients at once can still flood a node.
 
 ## Also

@@ -34,3 +34,16 @@ def test_an_update_drops_the_names_it_saw_and_does_not_put_back_an_amount_unseen
             job.change_budget(bad)
     job.change_budget({"usd": None})
     assert job.info().spec.budget is None
+
+
+@pytest.mark.parametrize(
+    "between", [th.Job.pause, lambda job: list(job.seals(follow=False))], ids=["change", "read"]
+)
+def test_another_call_does_not_count_as_having_seen_the_budget(client, crew, between):
+    job = crew.job(th.Sum(), budget={"usd": 100, "tokens": 1})
+    client.job(job.name).change_budget({"usd": 10, "calls": 5})
+    between(job)
+    with pytest.raises(th.Conflict, match="change_budget"):
+        job.update(budget={"usd": 100, "tokens": 2})
+    job.update(budget={"tokens": 2})
+    assert job.info().spec.budget == {"tokens": 2, "calls": 5}

@@ -46,3 +46,16 @@ def test_a_thinner_round_does_not_take_the_place_of_a_fuller_one(crew, release):
     for number, submitted in (1, 3), (4, 4), (4, 4):
         assert [seal.round for seal in job.map({"k": 0}, retry="thin")] == [number]
         assert (job.seal(key="k").round, job.info().submitted) == (number, submitted)
+
+
+def test_a_complete_round_that_a_cancel_closed_is_asked_again_only_for_a_follower(crew):
+    crew.hire(lambda task, _: asyncio.sleep(150 if task.seat == 2 and task.round == 1 else 0, 1), 3)
+    job = crew.job(th.Sum(), fanout=3, quorum=0.6, grace=100, deadline=200, keep_inputs=True)
+    first = job.submit(0, key="k")
+    eventually(lambda: len(crew.outcomes) == 2, 30)
+    job.cancel(running=True)
+    assert first.result(30).status == "complete" and job.submit(0, key="k", retry=True).round == 1
+    follower = crew.job(th.Sum(), fanout=1, deadline=200, source=job)
+    assert follower.seal(key="k", timeout=30).status == "short"
+    assert job.submit(0, key="k", retry=True).result(30).round == 2
+    assert follower.seal(key="k", timeout=30).status == "complete"

@@ -51,7 +51,7 @@ def test_a_key_that_an_earlier_release_stored_with_an_odd_nan_keeps_its_round(cr
     crew.hire(lambda task, number: 1, 1)
     job = crew.job(th.Sum(), fanout=1, deadline=20)
     with monkeypatch.context() as patched:
-        patched.setattr(aio_job, "hashes_of_input", lambda data: (hash_of_input(data), b""))
+        patched.setattr(aio_job, "hashes_in_order", lambda data: (hash_of_input(data), b""))
         job.submit(-math.nan, key="k").result(20)
     assert job.submit(-math.nan, key="k").result(20).round == 1
     assert [seal.round for seal in job.map({"k": -math.nan})] == [1]

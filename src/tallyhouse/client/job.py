@@ -84,11 +84,12 @@ class Job:
         self.name: str = info.name
         self.id: int = info.id
         self.spec: JobSpec = info.spec  # as last seen; `info` refreshes it
+        self._budget_seen = info.spec.budget  # by its caller, who does not see what other calls refresh
         self._shard = info.shard
         self._namings = [named]  # with one more for each update that changes the judges
         self._connection, self._caller, self._pacer = connection, Caller(info.id), pacer
         unlimited = connection.deadline(None)
-        self._waiters = Waiters(self._next, self.info, unlimited)
+        self._waiters = Waiters(self._next, self._describe, unlimited)
         self._settled = SettledWaiters(
             self.id, self.name, self._poll, partial(self._forward, deadline=unlimited)
         )
@@ -312,7 +313,7 @@ class Job:
         It raises Conflict once a restore or a forced recovery has lost a seal that it gave, or the one that
         `after` and `digest` name.
         """
-        info = None if follow else await self.info()
+        info = None if follow else await self._describe()
         until = info.sealed if info else None
         asked, witness = monotonic(), of_saved(after, digest)
         while records := await self._batch(after, witness, until, timeout):
@@ -348,11 +349,15 @@ class Job:
         `load` fetches the stored parts of values, in place of blobs.
         """
         check_table(after, count)
-        reader = TableReader(await self.info(), bool(seats), self._forward, self._whole, self._details)
+        reader = TableReader(await self._describe(), bool(seats), self._forward, self._whole, self._details)
         return await reader.read(int(after), None if count is None else int(count), load)
 
     async def info(self) -> JobInfo:
         """The job's definition, state and counts, as of now."""
+        self._budget_seen = (info := await self._describe()).spec.budget
+        return info
+
+    async def _describe(self) -> JobInfo:
         info: JobInfo = await self._forward(DescribeJob(job=self.id), JobInfo)
         self.spec = info.spec
         return info
@@ -366,7 +371,7 @@ class Job:
         spec, budget = plain(settings), None
         if spec.get("budget"):
             given = checked_amounts("the budget", spec["budget"])
-            budget = partial(budgets.replaced, self.spec.budget or {}, given)
+            budget = partial(budgets.replaced, self._budget_seen or {}, given)
         await self._change(spec=spec, budget=budget)
         if (named := self._named.after(settings)) != self._named:
             self._namings.append(named)
@@ -574,6 +579,8 @@ class Job:
 
     async def _change(self, **fields: Any) -> None:
         self.spec = (await self._caller.change(self._in_time(), **fields)).spec
+        if fields.get("budget") or "budget" in fields.get("spec", ()):
+            self._budget_seen = self.spec.budget
 
     def _in_time(self) -> Ask:
         """For the calls of one operation, which share the client's timeout."""

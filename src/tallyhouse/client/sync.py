@@ -282,7 +282,7 @@ class Job:
         self, after: int = 0, *, follow: bool = True, timeout: float | None = None, digest: str | None = None
     ) -> Iterator["Seal"]:
         """Every seal after that round, with no gap or repeat, until the job is closed."""
-        info = None if follow else self.info()
+        info = None if follow else self._loop.run(self._job._describe())
         until, witness = info.sealed if info else None, of_saved(after, digest)
         while records := self._loop.run(self._job._batch(after, witness, until, timeout)):
             for record in records:

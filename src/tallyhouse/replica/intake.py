@@ -174,7 +174,7 @@ class Intake:
         sample = await self._await_choice(job, graders, call.keys)
         versions = self._leader().fleet.versions
         if (version := versions.choose(job, graders)) == UNDECIDED:
-            stored = questions.stored_version(job, sample, versions.present(job) if sample else [])
+            stored = questions.stored_version(job, sample, versions.present(job, or_last=bool(sample)))
             return Chosen(stored, tags, submitted, is_firm=False)
         if job.has_queued and (others := [each for each in job.chosen if each != version]):
             kept = versions.served(job) + versions.returning(job, others)

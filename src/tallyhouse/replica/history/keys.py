@@ -153,7 +153,8 @@ def _unsealed(machine: Machine, job: Job, number: int, spooled: dict[int, Queued
 def _sealed(job: Job, seal: SealRecord, input_hash: bytes, call: Submit | None) -> list[Asked]:
     """It is empty if the seal's version cannot be told."""
     asked = _Weighed(*astuple(records.asked_by(seal, input_hash, job.spec)))
-    asked.fresh_count, asked.is_cut = seal.fresh, records.was_cut(seal, job.spec)
+    asked.is_cut = records.was_cut(seal, job.spec, is_followed := job.followed is not None)
+    asked.fresh_count = 0 if asked.is_cut and is_followed else seal.fresh  # any other is of more use
     if _has_waves(job) and not seal.most_seats and seal.closed_by != "decided" and seal.fresh < seal.fanout:
         asked.is_thin |= seal.fresh < share_of(job.spec.quorum, job.spec.fanout)
     if asked.needs is None:

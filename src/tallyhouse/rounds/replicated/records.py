@@ -34,7 +34,7 @@ class Asked(Struct, array_like=True):
     """A label's latest round. That of a request id has only the first two fields.
 
     So has any of format 1, and one of format 2 ends at `status`. With no `needs`, read the round's seal.
-    One of format 3 lacks `expires`. Since format 10, one that was cut has no `needs`.
+    One of format 3 lacks `expires`. Since format 10, one that a cancel closed has no `needs`.
     """
 
     round: int
@@ -62,10 +62,15 @@ class Asked(Struct, array_like=True):
         return 0
 
 
-def was_cut(seal: SealRecord, spec: JobSpec) -> bool:
-    """Whether it has a grade, but a cancel took its quorum, or ballots or waves that it was waiting for."""
+def was_cut(seal: SealRecord, spec: JobSpec, is_followed: bool) -> bool:
+    """Whether it has a grade, but a cancel took its quorum, or ballots or waves that it was waiting for.
+
+    A follower is given no round that a cancel closed, so any such round of its source is cut.
+    """
     if seal.closed_by != "cancelled" or seal.status == "short":
         return False
+    if is_followed:
+        return True
     return (
         seal.status == "partial" or bool(seal.owed and spec.aggregate.votes) or seal.most_seats > seal.fanout
     )

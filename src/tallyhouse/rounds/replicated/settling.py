@@ -251,7 +251,7 @@ class Settling:
             return encode((seal.round, asked.input_hash, asked.request, round_.spec.version, seal.status))
         record = records.asked_by(seal, asked.input_hash, round_.spec)
         record.request, record.earlier, record.expires = asked.request, asked.earlier, expires
-        if version > 9 and records.was_cut(seal, round_.spec):
+        if version > 9 and records.was_cut(seal, round_.spec, is_followed=True):  # as it may yet be
             record.needs = None
         return encode(astuple(record)[:-1] if version == 3 else record)
 

@@ -52,7 +52,7 @@ class Versions:
     def served(self, job: Job) -> list[Version]:
         return _at_floor(job.spec, self._fleet.staying(job.spec))
 
-    def present(self, job: Job) -> list[Version]:
+    def present(self, job: Job, or_last: bool = True) -> list[Version]:
         """Those whose stored grades may be read, or none if any may.
 
         They are the served ones, or else any that have a worker, or else those that were last served.
@@ -63,7 +63,7 @@ class Versions:
         staying = self._fleet.staying(job.spec)
         replaced = set(job.known_graders).difference(job.served) if job.served else ()
         arriving = [version for version, count in staying.items() if count and version not in replaced]
-        return _at_floor(job.spec, staying) or arriving or list(job.served)
+        return _at_floor(job.spec, staying) or arriving or list(job.served if or_last else ())
 
     def may_hide(self, job: Job, version: Version) -> bool:
         """Whether that one may be unserved only because its workers are uncounted or reconnecting."""
