@@ -84,3 +84,16 @@ A probe would get no answer in either case.
 
 **Cost.** Two bytes a beat, and some work in each of a gateway's steps that hears a direct worker. The dead of a link that keeps stalling are awaited for 3 s.
 The workers of drills and of the simulator speak version 1, so neither tries this.
+
+## What stays a limit, and why
+
+Only a periodic job with `late="carry"` still has a default patience under 3 s: see [3017](bug-3017-late-ballots.md). A stall and a death send the same bytes, so there a round can be `complete` without a stalled worker, whose result joins a later round.
+
+Waiting 3 s there too was tried, in a model's review. It ran both storms behind relays, with 3,000 workers and 60 jobs of 400 seats. Every round was complete.
+
+| Patience | Storm: p99 ms, late results counted | Dead machines: the same |
+| --- | --- | --- |
+| 3 s, one run | 1,218; 93% | 1,213; 92% |
+| 0.2 s, one run | 992; 98.6% | 1,018; 98.0% |
+
+That removes the wrong label, and costs about 220 ms of p99 and the storms' bound of 98% on late results. A job that carries late work asks that the dead are not awaited, so it keeps 0.2 s, and may name a `patience`. These runs were not repeated.
