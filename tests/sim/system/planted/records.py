@@ -47,11 +47,13 @@ def seal_by_a_deposed_leader(commit, leader, *arguments):
 
 @bug(_sheet, "record", BRISK.but("worker_moves"), "promise 1")
 def forgotten_refusal(record, state, runs):
+    receipts = b""
     while runs:
         _, outcome, blob_bytes, rows, _ = struct.unpack_from("<QIIHB", runs)
         size = 19 + 19 * rows + blob_bytes
-        record(state, runs[:size] if outcome < FIRST_CODE else b"")
+        receipts += runs[:size] if outcome < FIRST_CODE else b""
         runs = runs[size:]
+    return record(state, receipts)
 
 
 @bug(
