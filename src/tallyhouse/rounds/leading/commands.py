@@ -14,7 +14,7 @@ from tallyhouse.wire.calls import ChangeJob, CreateJob
 
 ENTRY_COMMANDS = 2000
 OPENS_AT_ONCE = 16  # of one job, in the entry that submits them
-CHANGE_WEIGHT = 8192  # bytes that a change counts as,
+CHANGE_WEIGHT = 16_384  # bytes that a change counts as,
 ROUND_WEIGHT = 100  # and for each round of its job that it may have to go through
 KEY_WEIGHT = 512  # bytes that each of a batch's new keys counts as, besides its input
 SUBMIT_BYTES = 200  # besides its input and key
