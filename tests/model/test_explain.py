@@ -57,6 +57,10 @@ def test_the_handler_is_blamed_only_when_every_owed_seat_ran_from_the_start(owed
         ({"silent": 4, "owed": 6, "unknown": 6, "retried": 7}, "kept dying"),
         ({"silent": 3, "unoffered": 7, "eligible": 3}, "kept dying."),
         ({"failed": 10, "failures": {"handler_error": 10}, "retried": 10}, "kept failing"),
+        (
+            {"failed": 10, "retried": 10, "errors": ["ran past the job's task_timeout"]},
+            "kept running past task_timeout",
+        ),
         ({"owed": 10, "unknown": 10, "retried": 10}, "were lost or failed on every seat"),
         ({"owed": 10, "unknown": 8, "retried": 10}, "were lost or failed on every seat"),
     ],

@@ -134,6 +134,16 @@ def _suspect_input(seal: SealRecord) -> Iterator[str]:
             f"The workers that took {the_input} kept dying{tried}. Unless other rounds lost workers at the "
             "same time, the input may kill its worker: try it alone, on a handler with isolate=True."
         )
+    elif (
+        seal.failed
+        and retried_in_vain
+        and seal.errors
+        and all("task_timeout" in each for each in seal.errors)
+    ):
+        yield (
+            f"The workers that took {the_input} kept running past task_timeout{tried}. A worker takes a seat "
+            "only once, so a long task needs a worker for each of its attempts, or a longer task_timeout."
+        )
     elif seal.failed and retried_in_vain:
         yield (
             f"The workers that took {the_input} kept failing{tried}. "
