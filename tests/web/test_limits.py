@@ -13,6 +13,7 @@ import tallyhouse as th
 from tallyhouse.client.background import Background
 from tallyhouse.cluster.mesh import Mesh
 from tallyhouse.front.api import Front
+from tallyhouse.model.witness import latest
 from tallyhouse.web import bodies, connection, exchange, large, load, seals
 from tallyhouse.web.server import Web
 from tests.web.api import JOB, ROUNDS, Api, events, until
@@ -117,9 +118,9 @@ def test_a_quiet_stream_is_kept_alive_and_sees_the_next_seal_once(api, crew, mon
     job = crew.job(th.Sum(), deadline=0.05)
     stream = events(api("GET", JOB + "/events", job=job.name))
     assert [next(stream) for _ in range(3)] == [(None, None, None)] * 3
-    job.submit(0).result(5)
+    its_id = f"{job.id}-1-{latest([job.submit(0).result(5).record])}"
     job.close()
-    assert [(kind, id) for kind, id, _ in stream if kind] == [("seal", f"{job.id}-1"), ("end", None)]
+    assert [(kind, id) for kind, id, _ in stream if kind] == [("seal", its_id), ("end", None)]
 
 
 def test_a_reader_that_never_reads_is_cut_off_with_a_reason(api, crew, monkeypatch):
