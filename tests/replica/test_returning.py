@@ -4,8 +4,11 @@ import shutil
 
 import pytest
 
+from tallyhouse.rounds.replicated import snapshot
+from tallyhouse.rounds.replicated.entry import FORMAT, Entry
+from tallyhouse.rounds.replicated.machine import Machine
 from tallyhouse.wire.calls import ReadSeals, Seals
-from tallyhouse.wire.cuts import NO_CUTS, terms_above, with_cut
+from tallyhouse.wire.cuts import NO_CUTS, RECENT_CUTS, terms_above, with_cut
 from tests.replica.test_simulated_shard import REPLICA, lose_log, story_of
 
 
@@ -79,3 +82,12 @@ def test_only_terms_that_made_later_records_are_ahead():
     assert terms_above(cuts, 12, 0) == terms_above(cuts, 12, 9) == {2, 7}
     assert terms_above(cuts, 12, 10) == {7}
     assert terms_above(cuts, 12, 12) == terms_above(NO_CUTS, 12, 0) == set()
+
+
+def test_a_term_is_known_to_be_ahead_long_after_its_cut_is_forgotten():
+    machine = Machine()
+    for term in range(1, 3 * RECENT_CUTS):
+        machine.apply(Entry(FORMAT, 0.0, term=term))
+        machine.seq += 2 * (term in (5, 9))
+    data = bytes(snapshot.capture(machine)())
+    assert [snapshot.terms_ahead(data, seq) for seq in (1, 2, 4)] == [{5, 9}, {9}, set()]

@@ -79,6 +79,7 @@ from tallyhouse.wire.mesh import job_of, round_key
 
 FREED_SEATS_PER_S = 10_000_000  # of a deleted job, whose rounds must not all retire in one entry,
 FREED_ROUND_SEATS = 2000  # with this many more for each round
+KEPT_TERMS = 4096  # that made records: see `snapshot.terms_ahead`
 KEPT_EPOCHS = 4  # that have ended, whose tickets may still stand
 
 _NO_RUNS = memoryview(b"")
@@ -107,6 +108,8 @@ class Machine(ShardState):
                 job.opened_by_epoch = (*job.opened_by_epoch, (self.epoch, last[job.id]))[-KEPT_EPOCHS:]
         self.settled, self.jobs.stopped, self.just_opened, self.restored_bounds = self.seq, [], [], {}
         if entry.term:
+            if entry.format >= 10 and (cut := self.cuts[-1]).term and self.seq > cut.seq:
+                self.term_ends = (*self.term_ends, (cut.term, self.seq))[-KEPT_TERMS:]
             self.cuts = with_cut(self.cuts, entry.term, self.seq, entry.origin)
         migrations.migrate(self.jobs, self.migrated_to, entry.format)
         self.migrated_to = max(self.migrated_to, entry.format)

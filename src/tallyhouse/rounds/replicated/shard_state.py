@@ -43,6 +43,7 @@ class ShardState:
         self.trace = 0  # of what its entries have done, from format 7: see agreement.py
         self.records: list[Record | Records] = []  # for the history; the owner takes them
         self.cuts = NO_CUTS
+        self.term_ends: tuple[tuple[int, int], ...] = ()  # each one's last record, for longer than `cuts`
         self.settled = 0  # `seq` before the last entry, which a forced recovery alone may have committed
         self.migrated_to = 0  # the highest format that it has applied, or 0 if its snapshot does not say
         self._unkeyed: Counter[tuple[int, bytes]] = Counter()  # rounds in memory, by job and input's hash

@@ -94,6 +94,7 @@ class _Live(Struct, array_like=True):
     migrated_to: int = 0
     sweeps: Sweeps = field(default_factory=Sweeps)
     bounds: dict[int, int] = {}
+    term_ends: tuple[tuple[int, int], ...] = ()
 
 
 class _Body(Struct, array_like=True):
@@ -215,7 +216,7 @@ def _opened(data: bytes | memoryview) -> tuple[int, _Body, _Live]:
 def terms_ahead(data: bytes, seq: int) -> set[int]:
     """The terms in which its entries made records above that number."""
     _, _, live = _opened(data)
-    return terms_above(live.cuts, live.seq, seq)
+    return terms_above(live.cuts, live.seq, seq) | {term for term, end in live.term_ends if end > seq}
 
 
 def restore(data: bytes | memoryview) -> Machine:
@@ -232,7 +233,7 @@ def restore(data: bytes | memoryview) -> Machine:
     machine.jobs.audit, machine.retiring_runs = AuditLog(live.audit), live.retiring_runs
     machine.settled = live.seq if live.settled is None else live.settled
     machine.trace, machine.migrated_to = live.trace, live.migrated_to
-    machine.sweeps, machine.restored_bounds = live.sweeps, live.bounds
+    machine.sweeps, machine.restored_bounds, machine.term_ends = live.sweeps, live.bounds, live.term_ends
     machine.jobs.format = live.migrated_to or version
     for job in jobs:
         machine.jobs.enter(job)
@@ -309,6 +310,7 @@ def _without_parts(machine: Machine) -> _Live:
         machine.migrated_to,
         machine.sweeps,
         machine.bounds(),
+        machine.term_ends,
     )
 
 
