@@ -64,7 +64,7 @@ Rounds cost more than results do, and the full storm has 250 a second. With abou
 
 ## A reader's place after a restore
 
-A restored job uses its lost rounds' numbers again. With the old credentials kept, a stream's `Last-Event-ID` or a saved `after=` then passes over the new rounds (bug 2280, open).
+A restored job uses its lost rounds' numbers again. With the old credentials kept, a stream's `Last-Event-ID` or a saved `after=` then passes over the new rounds (bug 2280, [since fixed](bug-3022-readers-skipped-seals.md)).
 
 | Option | Why not |
 | --- | --- |
