@@ -156,3 +156,13 @@ def test_a_reported_outage_counts_only_if_the_seal_shows_lost_seats(lost, is_ask
 def test_running_seats_are_asked_again_only_if_the_cluster_cost_them_time(disrupted, failed, asks):
     seals = iter([seal(disrupted=disrupted, failed=failed), seal("complete")])
     assert run(1, lambda key, company: next(seals))[1] == {"0": asks}
+
+
+@pytest.mark.parametrize(("second", "given"), [("complete", 2), ("partial", 3)])
+def test_a_round_that_is_asked_again_gives_way_to_a_complete_one_and_not_to_a_thinner(second, given):
+    retries, item = Retries(True), Item("k", b"", b"")
+    retries.add(item)
+    for each in seal("partial", fresh=3, owed=1, retried=1), seal(second, fresh=2):
+        assert retries.take(1, 1) == [item]
+        retries.sealed(item, each)
+    assert item.outcome.fresh == given

@@ -17,7 +17,7 @@ grade. So is one whose errors tell of an outage, since a run's last few rounds c
 round that started after that has a grade, it is asked one more time. With nothing else left to run, those
 that are set aside serve as probes, once each. Unless the shard spaces those out, the run tries only two.
 
-No input is asked more than `ASKS` times in one run, and no round hides a fuller one's grade. Where the run
+No input is asked more than `ASKS` times in one run, and no round hides a better one's grade. Where the run
 may not have seen all of a key's rounds, it **recalls** the key: it submits it again, and asks for no round.
 """
 
@@ -140,7 +140,7 @@ class Retries:
         self._deadly.discard(item)
         self.running -= 1
         if seal.status != "short":
-            is_thinner = item.grade and item.grade.fresh > seal.fresh and _may_be_thin(seal)
+            is_thinner = item.grade and item.grade.fresh > seal.fresh and seal.status == "partial"
             if not is_thinner or item.fallback is not None:
                 item.grade = seal
             self._graded_start, self._probes = max(self._graded_start, seal.started), 0
