@@ -112,11 +112,11 @@ class Spool(Struct, array_like=True):
         """In order, and with those that were withdrawn. It takes a few milliseconds for each million."""
         hashes, column = np.array(list(map(_hash, labels)), "<u8"), self._table["label"]
         if len(hashes) <= FEW_LABELS:
-            return np.flatnonzero(np.isin(column, hashes))
+            return np.flatnonzero(np.isin(column, hashes, kind="sort"))  # NumPy 2.0's table overflows
         sieve = np.zeros(1 << 16, bool)
         sieve[hashes.view("<u2")[::4]] = True
         likely = np.flatnonzero(sieve[np.frombuffer(self.rows, "<u2")[:: _ROW.size // 2]])
-        return likely[np.isin(column[likely], hashes)]
+        return likely[np.isin(column[likely], hashes, kind="sort")]
 
     def amend(self, places: Places | slice, change: Callable[[Terms], Terms | None]) -> None:
         """A change to None withdraws an input, for good."""
