@@ -9,4 +9,6 @@
 **Fix.** The list notes any change but taking from its front, and the call is then split. Splitting at every change would punish the right and common `del tasks[:n]`.
 `heapq` changes a list without its methods, so a handler that drains a heap is still unseen.
 
+**A regression, 3180.** The first fix called a list that had grown reordered, so a handler that padded its batch failed every task. A second tester found it. Padding is allowed again, and a call of one task is never out of order.
+
 **Test.** `tests/worker/test_batches.py`.

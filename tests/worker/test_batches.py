@@ -213,6 +213,19 @@ def test_emptying_its_list_hides_no_change_of_order(hire, score):
     assert [each.result(30).value for each in [job.submit(number) for number in range(4)]] == [0, 1, 2, 3]
 
 
+def test_a_handler_may_pad_its_list(hire):
+    sizes = []
+
+    def score(tasks):
+        sizes.append(count := len(tasks))
+        tasks += [tasks[-1]] * (8 - count)
+        return [task.input for task in tasks][:count]
+
+    job = hire(score, batch=3, wait=30, attempts=1)
+    assert [each.result(30).value for each in [job.submit(number) for number in range(3)]] == [0, 1, 2]
+    assert sizes == [3]
+
+
 def test_a_drain_waits_for_no_more_tasks(hire):
     job = hire(lambda tasks: [1] * len(tasks), batch=4, wait=600, attempts=1)
     pending = job.submit(0)

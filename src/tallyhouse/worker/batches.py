@@ -63,7 +63,9 @@ class _Given(list[Task]):
         self._tasks, self.is_reordered = tasks, False
 
     def is_in_order(self) -> bool:
-        return self == self._tasks[len(self._tasks) - len(self) :]
+        """Padding behind the tasks moves none of them."""
+        own = self[: len(self._tasks)]
+        return len(self._tasks) == 1 or own == self._tasks[len(self._tasks) - len(own) :]
 
     sort, reverse, pop, remove = map(_watched, (list.sort, list.reverse, list.pop, list.remove))
     insert, __setitem__, __delitem__ = map(_watched, (list.insert, list.__setitem__, list.__delitem__))
