@@ -15,13 +15,12 @@ UPLOAD_S = 3  # for a value to reach the store, away from faults
 NEWS_S = 0.5  # for a result or a seal to get about, away from faults
 
 
-def patience_of(spec, s):
+def patience_of(spec):
     if spec["patience"] is not None:
         return spec["patience"]
     d = spec["deadline"]
     patience = min(60, max(d / 10, min(d - 2, max(3, d / 4))))
-    carries = spec["late"] == "carry" or (spec["late"] == "auto" and s["key"] is None)
-    return patience if spec["every"] and carries else max(3, patience)
+    return patience if spec["every"] and spec["late"] == "carry" else max(3, patience)
 
 
 def relay_outlasted(rec, s, patience):
@@ -247,7 +246,7 @@ def base(rec):
             continue
         terms = {name: set(rec.settings(j, name)) for name in ("patience", "deadline", "every", "late")}
         specs = (dict(zip(terms, some, strict=True)) for some in itertools.product(*terms.values()))
-        patience = min(patience_of(spec, s) for spec in specs)
+        patience = min(patience_of(spec) for spec in specs)
         if (patience < 3 and rec.faults_in(s["start"], s["end"])) or relay_outlasted(rec, s, patience):
             continue
         rec.counts["seals of untouched workers"] += 1

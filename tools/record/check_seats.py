@@ -42,7 +42,7 @@ def may_be_given_up(rec, fleet, s, spec):
     """Whether its workers were unheard for long enough, at some time in the round."""
     if fleet not in rec.fleets:  # a load's own workers
         return True
-    patience, is_relayed = patience_of(spec, s), rec.fleets[fleet][0]["relayed"]
+    patience, is_relayed = patience_of(spec), rec.fleets[fleet][0]["relayed"]
     waits = {"term": 0, "pause": patience, "kill": 0 if is_relayed else min(3, patience)}
     for what, a, b in absences(rec, fleet):
         back = b + (3 if rec.faults_in(a, b) else NEWS_S)
