@@ -3,7 +3,7 @@
 Each file records one decision: the problem, the options and their figures, the choice, and the wrong guesses. An entry describes
 the code of its day, so file names and figures in it may be old. [The manual](../README.md#manual) describes today's product.
 
-The steps from 0.8.0 to 0.9.0 are one commit here, 3e0c8943. Entries that name a commit which this history lacks, such as 7fef2f91, use it only to tell measured builds apart.
+The steps from 0.8.0 to 0.9.0 are one commit here, 0e34fe30, but for the fixes of bugs from 3001 on. Entries that name a commit which this history lacks, such as 7fef2f91, use it only to tell measured builds apart.
 
 ## Replication and storage
 
