@@ -23,4 +23,4 @@ Only the leader uses the new rule: it routes late work, cancels tasks at the sea
 No scenario changes: a drill submits every input, so its jobs without `"carry"` had 3 s already, and every storm asks for `"carry"`. `uneven.toml` was not run again.
 A vote's rounds stay in memory for their window of late work, though none can come.
 
-**Tests.** `tests/rounds/test_late_policies.py`, `tests/seats/test_patience.py` and `test_full_links.py`. The simulator's checker now knows both rules. Each of the audit's scripts held once, with no wrong winner in 11 rounds.
+**Tests.** `tests/rounds/test_late_policies.py`, `tests/seats/test_patience.py` and `test_full_links.py`. The simulator's checker now knows both rules. Each of the audit's scripts and its control held once, with no wrong winner in 11 rounds.

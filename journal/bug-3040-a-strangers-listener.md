@@ -19,4 +19,4 @@ On the way to a Unix socket, no name in a folder that all can write to may be an
 
 **Left.** A cluster with no TLS sends tokens to its nodes' ports in the same way.
 
-**Test.** `tests/worker/test_listeners.py`. The audit's script held once: the mock got no token in 30 s.
+**Test.** `tests/worker/test_listeners.py`. The audit's script held once: the mock got no token in 30 s. So did its control.

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from tallyhouse.config.profile import Profile
 from tallyhouse.model.view import WORKER_PORT
@@ -41,7 +42,8 @@ def test_one_dial_reaches_the_only_node_that_is_not_frozen():
     async def main(listeners):
         nodes = {name: f"127.0.0.1:{each.getsockname()[1] - WORKER_PORT}" for name, each in listeners.items()}
         dialer, loop = stranded(nodes), asyncio.get_running_loop()
-        dial, running = dialer.dial, dialer.dial.rivals[-2].node
+        rivals = tuple(replace(rival, patience_s=60) for rival in dialer.dial.rivals)
+        dial, running = replace(dialer.dial, rivals=rivals, outlasts_refusal=True), rivals[-2].node
         session = object.__new__(Session)
         session._loop, session._dialer, session._connector = loop, dialer, Connector(loop, dialer)
         session._profile, session._relay = Profile(cluster="c", nodes=nodes, token="t"), None

@@ -184,6 +184,7 @@ def late_work(rec):
             rec.counts["late contributions"] += 1
             policies, origin = rec.settings(j, "late"), rec.seals[j, row[1]]
             is_same = not s["key"] and all(other["i"] == run["i"] for other in rec.of_round[j, r])
+            is_same &= rec.jobs[j]["conduct"].get("kind") != "vote"
             if (
                 row[1] > r
                 or s["version"] not in ("*", run["version"])

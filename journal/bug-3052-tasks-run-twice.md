@@ -1,0 +1,61 @@
+# Bug 3052: a lost node's tasks ran twice
+
+**Found by** CI, where `storm-small.toml` missed its bound of 0.95 on `late_counted_share`, and traced by a model's review. On 0.8.0 it gave 0.940 to 0.972 in 50 runs, and missed in five. **Fixed.**
+
+## Cause
+
+When a node froze, its workers' seats went to others after 0.2 s. Those workers came back 1.5 s later with their results, which were refused as `seat_taken`: 600 to 1,300 of some 24,000 late results, where the bound allows 1,200.
+About 150 more are always lost with workers that die while they are cut off.
+
+A trace of each deal showed three parts, at some 65 seats a round:
+
+| Rounds | Seats | Why they were dealt again |
+| --- | --- | --- |
+| Those that began up to 0.7 s before the freeze | About 500 | Their quorum needs them. For the older ones, the workers are back too late. |
+| Those whose tasks were sent ahead, by up to 0.4 s | 0 to 500 | The log had them as sent and not yet acknowledged, so they were vacant after 0.2 s. |
+| Those whose tasks were sent in a gateway's last moments | 0, or up to 500 | No leader had heard that they were sent, and such seats were dealt again at once. The same happened at a kill. |
+
+## The rule
+
+**A lost gateway's task is not dealt again while its worker is due back before the deadline.** `Sessions._way_back` says when that is, and `SeatTable._due_back` holds the seats.
+
+- After a link that closed, they are due in 0.75 s. For the first 0.3 s that also holds seats that may never have been sent.
+- After a node fell silent, they are due 1.8 s from its last word. A worker now leaves a silent node with a pause of up to 0.1 s, as after a break, where it had 0.3 s. That brings four more rounds within reach.
+- A seat that cannot wait so long goes to another worker as soon as the node is given up, unless relays may bring its worker sooner. It had waited 0.2 s more for workers that could not be back by then.
+
+This changes only who is offered a seat, and only with a patience under 3 s. The seats stay in the base as before.
+
+## What was tried
+
+Each figure is one run of the unchanged scenario, on five cores or three of a shared virtual machine. Its host withheld up to a fifth of the CPU, which the fleet's own lag shows.
+Every round was complete, but for three in the run that is marked.
+
+| Each adds to the last, but for the third | Late results counted | p99, ms | The fleet's lag, p99 ms |
+| --- | --- | --- | --- |
+| Before | 0.956; 0.955; 0.970 | 1,152; 1,145; 1,115 | 20; 14; 15 |
+| Wait only for acknowledged tasks, if due in 2 s | 0.959; 0.950; 0.966 | 1,173; 1,275; 1,212 | 20; 49; 20 |
+| With that, deal only what the quorum needs (dropped) | 0.956; 0.956; 0.970 | 1,330; 1,375; 1,323 | 47; 19; 58 |
+| Wait for every task that was sent | 0.962; 0.970; 0.971 | 1,116; 1,168; 1,341 | 15; 18; 50 |
+| The shorter pause, so due in 1.8 s | 0.979; 0.960; 0.961; 0.969 | 1,318; 1,319; 1,351; 1,416 | 42; 22; 52; 59 |
+| Hold unreported seats after a kill, and deal hopeless ones sooner | 0.973; 0.968*; 0.939; 0.951 | 1,341; 1,777; 1,766; 1,334 | 63; 191; 158; 80 |
+
+The last row ran on three cores, at the host's worst. On two cores at such a time, the code before the fix gave 0.923, 0.905 and 0.907.
+
+**Wrong guesses.** I first changed only `Offers.second_tries`, where the review had put the cause. That gained nothing, since most of these seats were never known to be acknowledged, and went by the rule for vacant ones.
+I also expected dealing fewer seats to be nearly free. A quorum then needs the slowest of the stand-ins too.
+
+**Weighed and not built.**
+
+- Cancelling stand-ins that still run at the seal would save about 13 seats a round. But a task is cancelled only if its result would be refused, and the first worker may be dead.
+- Noticing a frozen node sooner needs more beats for every worker, and a node that stalled for 0.6 s would lose them all.
+- A worker cannot pass over a task that a silent node dealt ahead: it starts within 0.4 s, which is a usual gap between frames.
+- Sending tasks less far ahead costs frames, which limit the storm.
+
+## Cost, and what is left
+
+- Up to ten rounds that begin near a freeze take 1.5 to 1.9 s, where they took about 1.1 s. If the node's workers died with it, those rounds are `partial`, where spare workers would have completed them.
+- A frozen node's handshakes come within 0.1 s of its workers' leaving, as a killed one's do.
+- Tasks that a gateway sent just before it froze, and had yet to report, still run twice. Waiting for them too would leave the rounds `partial` whenever they had not been sent. That is what the lowest figures below are.
+- The full storms were not run for this entry.
+
+**Tests.** `tests/seats/test_stranded.py`: the three cases of a worker that is due back failed before.
