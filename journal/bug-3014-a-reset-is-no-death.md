@@ -16,7 +16,7 @@
 **Fix.** A relay says that a worker ended only if all of these hold: the worker sent a [tray](trays.md), which no proxy passes on; it had answered its welcome; the relay did not close the socket; and the relay had not stalled.
 Any other close is reported as a close, and gets the grace that it gets at a node.
 
-**Protocol.** LEAVE has a third value. Released gateways read any value but 0 as "may be alive", which is safe, so the protocol keeps its number and a new relay works with old nodes.
+**Protocol.** LEAVE has a third value. So relays speak protocol 4, and nodes must be upgraded first. They still take relays of 2 and 3.
 
 **Cost.** A death is awaited for the grace, which is 3 s at most, if the worker uses TCP, is not in Python, or is not on x86-64.
 

@@ -59,3 +59,6 @@ I also expected dealing fewer seats to be nearly free. A quorum then needs the s
 - The full storms were not run for this entry.
 
 **Tests.** `tests/seats/test_stranded.py`: the three cases of a worker that is due back failed before.
+
+**A seed that moved.** After these changes the simulator's seed 12252 found a third worker on a seat with two attempts. Both direct workers of a gateway were silent, so it rightly charged no attempt for an unacknowledged task.
+The checker has that rule too, but had not counted one of the two, which died while it was cut off. It now counts such a worker for the 0.6 s in which its gateway cannot know.

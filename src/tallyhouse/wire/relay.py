@@ -19,8 +19,8 @@ import struct
 
 from msgspec import Struct
 
-RELAY_PROTOCOL = 3
-OLDEST_RELAY_PROTOCOL = 2  # which lacks DEPOSED
+RELAY_PROTOCOL = 4  # 3 lacks CLOSED,
+OLDEST_RELAY_PROTOCOL = 2  # and this DEPOSED too
 ALPN = "tallyhouse-relay"  # offered in TLS, so that a crowded node can begin its handshake first
 
 # From a relay.
@@ -54,7 +54,7 @@ ANSWER = struct.Struct("<H16s")  # a worker's number, and a row of its OUTCOMES
 PULSE_BODY = struct.Struct("<ddffQ")
 BULKY_BYTES = 2048  # a longer value waits for room on the link
 
-# Why a worker has left. A gateway takes any byte that it does not know for EXCUSED, which it awaits longest.
+# Why a worker has left.
 ENDED = b"\0"  # the relay saw its process end
 EXCUSED = b"\1"  # the relay sent it away, or had stalled
 CLOSED = b"\2"  # its connection closed, and it may be dead or reconnecting

@@ -30,6 +30,7 @@ BLACKOUT_S = 0.7  # to hear no worker for longer than this is just what the deat
 QUIET_S = 0.28  # a worker that is heard more often than this has missed no heartbeat
 HELLO_S = 0.05  # a worker whose hello arrives any nearer to the end of its patience may be too late
 REPORT_S = 0.3  # from a worker's welcome until the leader has been told
+FOUND_SILENT_S = 0.6  # from a lone worker's last frame, which may be a beat before it is cut off
 SETTLE_S = 0.5  # in good order, after which the leader surely knows all about a worker
 LATE_S = 2.0  # between one worker's late frame and another's silence, that make a network look lossy
 MOST_RETURNS = 2  # in time, to gateways that were lost at once, for which patience must start again
@@ -167,12 +168,17 @@ class Evidence:
         starts = {span.start for spans in self._seen.absences.values() for span in spans}
         return any(self._misses_many(node, at) for at in starts if start <= at <= end for node in nodes)
 
+    def _seems_connected(self, worker, visit, at):
+        """One that was out of reach as its visit ended told nobody, and is live until it is found silent."""
+        unheard = (span for span in self._seen.absences[worker] if span.start < visit.end < span.end)
+        return visit.start <= at <= max([visit.end, *(span.start + FOUND_SILENT_S for span in unheard)])
+
     def _misses_many(self, node, at):
         """Two that are all of their gateways', or one beside 30% that are late."""
         gateways = defaultdict(list)  # the absences of each direct worker
         for worker, visits in self._seen.visits.items():
             for visit in visits:
-                if visit.node == node and visit.gateway and visit.start <= at <= visit.end:
+                if visit.node == node and visit.gateway and self._seems_connected(worker, visit, at):
                     gateways[visit.gateway].append(self._seen.absences[worker])
         unheard = []
         for workers in gateways.values():
