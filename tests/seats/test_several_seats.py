@@ -1,5 +1,6 @@
 """With `seats_per_worker`, a worker takes so many seats of one round, and counts no more often."""
 
+import sys
 from collections import Counter
 
 import pytest
@@ -284,3 +285,30 @@ def test_a_new_leader_keeps_the_limit():
 def test_the_setting_has_a_range(each):
     with pytest.raises(Invalid, match="seats_per_worker must be from 1 to 1,024"):
         Bench(seats_per_worker=each)
+
+
+def test_a_gateways_step_does_not_grow_with_the_seats_that_a_round_has_had():
+    def most_calls_and_lines(fanout):
+        bench, events = Bench(fanout=fanout, seats_per_worker=1024, deadline=60), [0]
+        bench.hire("aaaa", work_s=0, slots=8, **NEW)
+        bench.submit()
+        node, step = bench.nodes["a"], bench.nodes["a"].step
+
+        def trace(*_):
+            events[-1] += 1
+            return trace
+
+        def counted(now):
+            events.append(0)
+            tracer = sys.gettrace()
+            sys.settrace(trace)
+            step(now)
+            sys.settrace(tracer)
+
+        node.step = counted
+        while not bench.seals:
+            bench.run(0.1)
+        assert [counts(seal) for seal in bench.seals] == [{"fresh": fanout}]
+        return max(events)
+
+    assert most_calls_and_lines(4000) < 2 * most_calls_and_lines(800)

@@ -18,7 +18,6 @@ Small rounds that are dealt together, and go to the same workers in one frame, s
 **bundle**. Whoever changes only some of its rounds must first `part` them from the rest.
 """
 
-import itertools
 import math
 from array import array
 from collections import Counter
@@ -403,9 +402,15 @@ class Assignment(Struct, eq=False, gc=False):
     def _count_places(self, report: RoundSeats, roster: Roster, able: Column) -> None:
         """In place of workers."""
         holds, places = self.holds, Places(self.holds, self.seats_each, roster)
-        pairs = list(zip(holds.workers.tolist(), holds.seats.tolist(), strict=True))
-        kept = {*self._recalled, *itertools.compress(pairs, holds.leases != NO_LEASE)}
-        is_let_go = np.array([pair not in kept for pair in pairs], bool) & (holds.seats != NO_SEAT)
+        is_held = holds.leases != NO_LEASE
+        is_let_go = ~is_held & (holds.seats != NO_SEAT)
+        if is_let_go.any():
+            is_held &= np.isin(holds.seats, holds.seats[is_let_go])
+            held = zip(holds.workers[is_held].tolist(), holds.seats[is_held].tolist(), strict=True)
+            kept = {*self._recalled, *held}
+            rows = true_at(is_let_go & np.isin(holds.seats, [seat for _, seat in kept]))
+            pairs = zip(holds.workers[rows].tolist(), holds.seats[rows].tolist(), strict=True)
+            is_let_go[rows] = [pair not in kept for pair in pairs]
         report.finished, report.let_go = b"", holds.named(is_let_go)
         report.seated = int(places.used[able].sum())
         if not self.need:

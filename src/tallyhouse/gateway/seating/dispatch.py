@@ -35,7 +35,7 @@ from tallyhouse.gateway.seating.together import may_go_together, seat_together
 from tallyhouse.model.fairness import FairShares, Rank
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import ANSWER_S, LONGEST_GRACE_S
-from tallyhouse.wire.bitmaps import Bitmap, union
+from tallyhouse.wire.bitmaps import Bitmap, of_numbers
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import HURRY_S, TICK_S, Claim, Terms, by_bar, job_of
 from tallyhouse.wire.worker import PLAIN_ITEMS, Offer
@@ -332,7 +332,7 @@ class Dispatch:
                     if not (filled := dict(itertools.islice(filling, self._affordable(round_)))):
                         break
                     workers = np.array(list(filled.values()), "i8")
-                    given = self._seat(round_, union(1 << seat for seat in filled), workers, 0, now)
+                    given = self._seat(round_, of_numbers(np.array(list(filled))), workers, 0, now)
                     self._write([round_], _as_rows([given]), now)
 
     def _affordable(self, round_: Assignment) -> int:

@@ -8,12 +8,12 @@ The dispatcher first gives seats to workers that have had none, as in any round.
 """
 
 import heapq
-from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
+from tallyhouse.gateway.presence.leases import CONNECTION_BITS, connections_of
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.seating.holds import NO_SEAT, Holds
 from tallyhouse.wire import bitmaps
@@ -29,23 +29,27 @@ class _Turn(NamedTuple):
 
 
 class Places:
-    """As they stand when this is made. Masks of workers go up to the roster's top."""
+    """As they stand when this is made. Masks of workers go up to the roster's top.
+
+    One is made for every deal and report of a round that may have 65,000 holds, so no loop is over those.
+    """
 
     def __init__(self, holds: Holds, seats_each: int, roster: Roster) -> None:
         self._roster, self._all = roster, roster.places(seats_each)
-        self._had: dict[int, Bitmap] = defaultdict(int)  # by connection
-        for worker, seat in zip(holds.workers.view("u8").tolist(), holds.seats.tolist(), strict=True):
-            if seat != NO_SEAT and (connection := roster.connection_of.get(worker)):
-                self._had[connection] |= 1 << seat
-        self.used = np.zeros(roster.top, int)  # likewise
-        self.used[list(self._had)] = [seats.bit_count() for seats in self._had.values()]
-        np.minimum(self.used, self._all, out=self.used)
+        connections = _connections_of(holds, roster)
+        is_had = (holds.seats != NO_SEAT) & (connections != 0)
+        self._connections, self._seats = connections[is_had], holds.seats[is_had]  # a row for each hold
+        is_shared = np.bincount(self._seats)[self._seats] > 1
+        pairs = np.unique(self._seats[is_shared] << CONNECTION_BITS | self._connections[is_shared])
+        takers = np.concatenate((self._connections[~is_shared], connections_of(pairs)))
+        self.used = np.minimum(np.bincount(takers, minlength=roster.top), self._all)  # by connection
 
     def barred(self, workers: Column) -> Bitmap:
         """The seats that each of these workers has had, of those that have a place left."""
         barred = None
         for connection in np.flatnonzero(workers & (self.used < self._all)).tolist():
-            barred = self._had[connection] if barred is None else barred & self._had[connection]
+            had = bitmaps.of_numbers(self._seats[self._connections == connection])
+            barred = had if barred is None else barred & had
             if not barred:
                 break
         return barred or 0
@@ -58,11 +62,13 @@ class Places:
             rooms = np.where(roster.benching.watched[turns], rooms.clip(max=1), rooms)
         columns = self.used[turns], np.arange(len(turns)), turns, rooms.clip(max=most_each)
         line = sorted(_Turn(*row) for row in np.column_stack(columns)[rooms > 0].tolist())
-        for seat in bitmaps.numbers(seats).tolist():
+        again = bitmaps.contains(seats, self._seats)
+        had = set(zip(self._seats[again].tolist(), self._connections[again].tolist(), strict=True))
+        for seat in map(int, bitmaps.numbers(seats)):
             if not line:
                 return
             passed = []
-            while line and self._had[line[0].connection] >> seat & 1:
+            while line and (seat, line[0].connection) in had:
                 passed.append(heapq.heappop(line))
             if line:
                 turn = heapq.heappop(line)
@@ -71,3 +77,13 @@ class Places:
                     passed.append(turn._replace(used=turn.used + 1, room=turn.room - 1))
             for turn in passed:
                 heapq.heappush(line, turn)
+
+
+def _connections_of(holds: Holds, roster: Roster) -> Column:
+    """Where each one's worker is now, or 0. Most still have the connections of their leases."""
+    workers, connections = holds.workers.view("u8"), connections_of(holds.leases)
+    has_moved = roster.worker[connections] != workers
+    movers, places = np.unique(workers[has_moved], return_inverse=True)
+    found = [roster.connection_of.get(worker, 0) for worker in movers.tolist()]
+    connections[has_moved] = np.array(found, "i8")[places]
+    return connections
