@@ -274,7 +274,7 @@ class Link(asyncio.Protocol):
         except TallyhouseError as error:
             if isinstance(error, ProtocolError) and self.open and self.greeting.role != "client":
                 peer = self.greeting.to if self._dials else self.greeting.node
-                log.error("refused a frame from node %s, and closed the link: %s", peer or "?", error)
+                log.warning("refused a frame from node %s, and closed the link: %s", peer or "?", error)
             self.close(error)
 
     @cached_property

@@ -47,6 +47,7 @@ class Crowd(NamedTuple):
     blocked: int = 0  # at gateways
     is_before: bool = False  # one of them is to start a round first
     is_periodic: bool = False  # one of them takes every slot for which no other seat is waiting
+    narrowest: int = 1  # seats of any of their rounds, as far as is known
 
 
 ALONE = Crowd()
@@ -167,8 +168,9 @@ def crowd_of(rivals: list[Rival], own: Claim) -> Crowd:
         taking += min(seats, room[-1])
         if claim.priority >= own.priority:
             wanting, blocked, firsts = wanting + seats, blocked + claim.blocked, firsts + is_before
+    narrowest = min((claim.seats for claim, _ in rivals if claim.seats), default=1)
     is_periodic = any(claim.is_periodic for claim, _ in rivals)
-    return Crowd(round(taking), round(wanting), blocked, firsts > 0, is_periodic)
+    return Crowd(round(taking), round(wanting), blocked, firsts > 0, is_periodic, narrowest)
 
 
 def _order(claim: Claim) -> tuple[int, float, int]:

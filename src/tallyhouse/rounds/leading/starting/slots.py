@@ -94,16 +94,17 @@ def _lacking_beside(others: float, spec: JobSpec, supply: Supply, demand: Demand
     return max(lacking, others + demand.untried + needed_of(spec, supply) - supply.room[-1])
 
 
-def _fits_any_dealing(job: Job, spec: JobSpec, supply: Supply, demand: Demand, others: int) -> bool:
+def _fits_any_dealing(job: Job, spec: JobSpec, supply: Supply, demand: Demand, crowd: Crowd) -> bool:
     """Whether enough different workers keep a slot, wherever the seats that are on their way go.
 
     Room shows only that an even dealing would fit, which will do for a round with time to wait for a task.
     To leave it one worker short, those seats would have to fill all the others, with one from each round.
     """
-    short = needed_of(spec, supply) - 1
+    short, others = needed_of(spec, supply) - 1, crowd.taking
     if not (demand.untried or others) or has_spare_time(job):
         return True
-    seats = min(demand.untried + others, (demand.rounds + others) * (supply.room[0] - short))
+    rounds = demand.rounds + others / crowd.narrowest
+    seats = min(demand.untried + others, rounds * (supply.room[0] - short))
     return any(room - short * depth > seats for depth, room in zip(ROOM_DEPTHS, supply.room, strict=True))
 
 
@@ -116,7 +117,7 @@ def has_slots_to_spare(
     leaves_enough = left_free >= max(rival.claim.saves for rival in ahead)
     room = supply.room if leaves_enough else rivals.room_elsewhere(supply, ahead)
     fits = left_free >= crowd.taking and seats_lacking(spec, supply, demand, room) <= 0
-    return not needed or (fits and _fits_any_dealing(job, spec, supply, demand, crowd.taking))
+    return not needed or (fits and _fits_any_dealing(job, spec, supply, demand, crowd))
 
 
 def has_room(
@@ -129,7 +130,7 @@ def has_room(
     seats, queue = min(spec.fanout, supply.seats_at_once), flow.turnover * QUEUE_S if flow else 0.0
     taken = crowd.taking + min(crowd.blocked, queue + supply.stalled)
     if not seats or _lacking_beside(taken, spec, supply, demand) <= 0:
-        return not seats or _fits_any_dealing(job, spec, supply, demand, crowd.taking)
+        return not seats or _fits_any_dealing(job, spec, supply, demand, crowd)
     waiting = demand.blocked + crowd.blocked + _lacking_beside(crowd.wanting, spec, supply, demand)
     most = supply.seats_at_once if crowd.is_periodic else min(supply.seats_at_once, queue)
     if flow is None or waiting > max(seats, most):
