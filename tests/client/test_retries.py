@@ -9,13 +9,14 @@ from hypothesis import strategies as st
 
 from tallyhouse.client.items import Item
 from tallyhouse.client.retries import ASKS, Retries
+from tallyhouse.wire.objects import OUTAGE
 
 
 def seal(status="short", closed_by="deadline", **counts):
     """Of a round with three seats and a floor of two."""
     usual = dict.fromkeys(["fresh", "owed", "silent", "failed", "unoffered", "waiting", "unknown"], 0)
     usual |= {"eligible": 9, "retried": 0, "panel": None, "started": 0, "elapsed": 1, "disrupted": False}
-    usual |= {"failures": {}}
+    usual |= {"failures": {}, "errors": []}
     return SimpleNamespace(status=status, closed_by=closed_by, fanout=3, floor=2, **usual | counts)
 
 
@@ -72,6 +73,8 @@ def test_an_input_that_alone_used_up_its_attempts_is_not_asked_again():
         (seal("partial", eligible=0, failures={"too_large": 1}), 1),
         (seal(disrupted=True, failures={"round_full": 1}), 1),
         (seal(unoffered=3), ASKS),
+        (seal(owed=3), 1),
+        (seal(owed=3, errors=[f"StoreDown: {OUTAGE}: 503"]), ASKS),
         (seal(unknown=2), ASKS),
     ],
 )

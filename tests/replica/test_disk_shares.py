@@ -25,12 +25,13 @@ VIEW = View(0, {}, [list("abc")] * 3)
 GIB = 1024 * MIB
 
 
-def refusal(held_bytes, free_bytes, view=VIEW):
+def refusal(held_bytes, free_bytes, view=VIEW, spooled_bytes=0, following=None):
     """`free_bytes` are those of a, which leads, b and c."""
     archive = SimpleNamespace(sizes={1: held_bytes}, is_backed_up=False)
     disks = Disks("a", archive)
     archive.free_bytes, disks._free = free_bytes[0], lambda: dict(zip("abc", free_bytes, strict=False))
-    job = SimpleNamespace(id=1, name="j", spec=SimpleNamespace(team="rl"))
+    job = SimpleNamespace(id=1, name="j", spec=SimpleNamespace(team="rl"), following=following)
+    job.spool = SimpleNamespace(size_bytes=spooled_bytes)
     return disks.refusal(list("abc")) or disks.share_refusal(job, view)
 
 
@@ -39,6 +40,12 @@ def test_a_job_must_leave_room_in_proportion_to_its_history(held, needed):
     assert not refusal(held, [needed] * 3)
     assert "left for smaller jobs" in refusal(held, [needed - 1] * 3)
     assert not refusal(0, [needed - 1] * 3)
+
+
+def test_what_only_running_can_free_stops_no_round():
+    assert refusal(GIB, [300 * MIB] * 3) and not refusal(GIB, [300 * MIB] * 3, spooled_bytes=GIB - MIB)
+    full = replace(VIEW, team_max_bytes=MIB, full_teams=["rl"])
+    assert refusal(0, [GIB] * 3, full) and not refusal(0, [GIB] * 3, full, following=object())
 
 
 def test_only_a_majority_of_disks_stops_a_job():

@@ -45,7 +45,10 @@ def test_an_overwrite_needs_the_present_tag(api, client, crew, request_):
     earlier.delete()
     job = client.job(earlier.name, **crew.definition(th.Sum(), paused=True, version="v"))
     api(*request_, 412, headers=of_earlier, job=job.name)
-    job.submit(0, key="k")
+    queued = job.submit(0, key="k")
+    if request_[2] == {"state": "closed"}:  # which a paused job refuses while it has a queue
+        job.cancel()
+        queued.result(20)
     stale = tag_of(api, job.name)
     job.update(priority=1)
     before, present = job.info(), tag_of(api, job.name)

@@ -65,16 +65,11 @@ def audits(rec):
             "short": sum(s["status"] == "short" and not s["cancelled"] for s in seals),
             "partial": sum(s["status"] == "partial" for s in seals),
             "withdrawn": sum(s["cancelled"] for s in seals),
-        } | ({} if was_abandoned(rec, j) else {"submitted": len(seals)})
+            "submitted": len(seals),
+        }
         got = {name: info[name] for name in wanted}
         if got != wanted or [s["r"] for s in seals] != list(range(1, len(seals) + 1)):
             rec.flag("R6 C7 C23 info() differs from the seals", some[0]["t"], j, str(got), str(wanted))
-
-
-def was_abandoned(rec, j):
-    """Whether it may have been closed while paused."""
-    resumed = max((call["t0"] for call in rec.calls[j, "resume"] if not call["err"]), default=0)
-    return any(call["t"] > resumed for call in rec.calls[j, "pause"])
 
 
 def submits(rec):
@@ -86,7 +81,7 @@ def submits(rec):
                 rounds_of[run["i"], s["version"] if j.startswith("mixed") else None].add(s["r"])
         for c in calls:
             s, runs = rec.seals.get((j, c["r"])), rec.of_round[j, c["r"]]
-            if c["r"] and not s and not was_abandoned(rec, j):
+            if c["r"] and not s:
                 rec.flag("C7 an accepted input never sealed", c["t"], c)
             if s and (s["key"] != c["key"] or any(run["i"] != c["i"] for run in runs)):
                 rec.flag("C8 a submit got another input's round", c["t"], c, s)
@@ -145,16 +140,12 @@ def cancels(rec):
             for key in () if c["err"] else c["keys"]:
                 rec.counts["enqueued inputs"] += 1
                 accepted += [(c["t"], s) for s in rounds[key][:1]]
-                if not rounds[key] and not was_abandoned(rec, j):
+                if not rounds[key]:
                     rec.flag("C30 an enqueued input was lost", c["t"], j, key)
         calls = [(c, None if c["keys"] is None else set(c["keys"])) for c in rec.calls[j, "cancel"]]
         for t, s in accepted:
             naming = [c for c, named in calls if named is None or s["key"] in named]
-            if (
-                s["cancelled"]
-                and not was_abandoned(rec, j)
-                and not any(c["t"] > t or c["err"] for c in naming)
-            ):
+            if s["cancelled"] and not any(c["t"] > t or c["err"] for c in naming):
                 rec.flag("C22 C31 withdrawn by no later cancel", t, s)
             for c in naming if not s["cancelled"] and not rec.stood_still(t, s["end"]) else ():
                 stopped = s["end"] if c["running"] and s["closed_by"] != "cancelled" else s["start"]

@@ -248,7 +248,9 @@ class Driver:
     async def finish(self):
         await asyncio.sleep(max(0, self.until - now()) + 3)
         for handle in list(self.handles):
-            await handle.do("close")
+            if isinstance(await handle.do("close"), th.Conflict):  # it is paused, and has a queue
+                await handle.cancel()
+                await handle.do("close")
         _, pending = await asyncio.wait(self.tasks, timeout=90)
         if pending:
             infos = [await handle.job.info() for handle in self.handles]

@@ -2,8 +2,8 @@
 
 A round can miss its quorum through its input or through the fleet, and only the fleet's faults are worth
 another round. It goes by the seal. Failed seats and slow workers point at the input. Seats that never ran,
-too few eligible workers, or a fault of the cluster's own, point at the fleet. A round that refused a result
-for its size is never asked again, since that would favour small results.
+too few eligible workers, or a fault of the cluster's or its store's, point at the fleet. A round that refused
+a result for its size is never asked again, since that would favour small results.
 
 Lost workers could be either. An input that ends its worker's process also takes along the other tasks that
 ran there, and those would fail again for as long as they were asked in its company. So inputs that use up
@@ -33,6 +33,7 @@ from tallyhouse.model.outcome import SIZE_REFUSALS
 from tallyhouse.model.seal import SealRecord
 from tallyhouse.timers import LONGEST_GRACE_S
 from tallyhouse.wire.calls import AskAgain
+from tallyhouse.wire.objects import OUTAGE
 
 ASKS = 4
 REST_S = 3.0  # before a probe in a job that is not slowed,
@@ -153,6 +154,8 @@ class Retries:
         is_oversize = any(code.reason in seal.failures for code in SIZE_REFUSALS)
         if is_last or is_oversize or seal.closed_by in ("decided", "cancelled"):
             self._settle(item)
+        elif _lacked_the_store(seal):
+            self._unsent.append(item)  # the shard holds it back until the store is in reach
         elif item.asks == 1 and _was_interrupted(seal):
             self._unsent.appendleft(item)
         elif seal.status == "short" and _may_have_lost_workers(item, seal, self._seats_each):
@@ -317,6 +320,10 @@ def _moved_too_late(seal: SealRecord) -> bool:
 
 def _was_disrupted(seal: SealRecord) -> bool:
     return seal.disrupted and not _handlers_failed(seal)
+
+
+def _lacked_the_store(seal: SealRecord) -> bool:
+    return any(OUTAGE in error for error in seal.errors) and not _handlers_failed(seal)
 
 
 def _handlers_failed(seal: SealRecord) -> bool:

@@ -400,7 +400,7 @@ class ShardApp(App):
             if self.replica.mesh.view.team_max_bytes and self.archive.has_all_sizes:
                 status.team_bytes = teams = Counter[str]()
                 for job in seen:
-                    teams[job.spec.team] += self.archive.sizes.get(job.id, 0) * (job.state != "deleted")
+                    teams[job.spec.team] += self._disks.sealed_bytes(job) * (job.state != "deleted")
         status.counters = {**self.service.counters, **gauges, "disk_free_bytes": self.archive.free_bytes}
         status.commits = self.service.commits
         status.seals, status.formats = self.service.seal_totals, Formats(shard=machine.migrated_to)

@@ -45,17 +45,24 @@ class Disks:
         return self.own_refusal or (_lack(*self.fullest) if self._scarce[0] < RESERVE_BYTES else "")
 
     def share_refusal(self, job: Job, view: View) -> str:
-        """Why this one job may open no round, as of the last `refusal`."""
-        if view.team_max_bytes and job.spec.team in view.full_teams:
+        """Why this one job may open no round, as of the last `refusal`.
+
+        A follower works off its backlog even in a full team, since its source cannot be trimmed until then.
+        """
+        if view.team_max_bytes and job.spec.team in view.full_teams and not job.following:
             whose = f"team {job.spec.team!r} has" if job.spec.team else "the jobs with no team have"
             return f"{whose} filled a team's share of the disks, {size(view.team_max_bytes)}; {CURE}"
-        (free_bytes, node), held_bytes = self._scarce, self._archive.sizes.get(job.id, 0)
+        (free_bytes, node), held_bytes = self._scarce, self.sealed_bytes(job)
         if free_bytes >= RESERVE_BYTES + min(held_bytes, max(RESERVE_BYTES, LEFT_SHARE * held_bytes)):
             return ""
         return (
             f"job {job.name!r} has {size(held_bytes)} of history, so the last {size(free_bytes)} "
             f"of disk on node {node} is left for smaller jobs; {CURE}"
         )
+
+    def sealed_bytes(self, job: Job) -> int:
+        """Of its history, less its queue on disk. Only running frees that, so it stops no round."""
+        return max(0, self._archive.sizes.get(job.id, 0) - job.spool.size_bytes)
 
     def hear(self, link: Link, room: DiskRoom) -> None:
         self._heard[link] = room.free_bytes
