@@ -9,7 +9,7 @@ from msgspec.msgpack import encode
 
 from tallyhouse import limits
 from tallyhouse.aggregates import Sum
-from tallyhouse.errors import Overloaded, TooLarge
+from tallyhouse.errors import Conflict, Overloaded, TooLarge
 from tallyhouse.model.job import JobSpec
 from tallyhouse.replica.history.exports import PAGE_BYTES
 from tallyhouse.rounds.replicated import snapshot
@@ -103,3 +103,14 @@ def test_a_large_standing_input_skips_starts_at_the_bound_and_goes_on_as_rounds_
         assert bench.follower.machine.jobs.held.total <= limits.JOB_INPUT_BYTES
     job = bench.follower.machine.jobs[1]
     assert job.skipped > 20 and job.opened > 100
+
+
+@pytest.mark.parametrize("format", [9, FORMAT])
+def test_a_close_drops_a_paused_queue_only_in_an_entry_from_before_format_10(format):
+    log = Log(1, format)
+    log.submit(1, b"\0", opens=True), log.change(1, state="paused"), log.submit(1, b"\0", key="k")
+    answer, job = log.change(1, state="closed"), log.machine.jobs[1]
+    if format > 9:
+        assert isinstance(answer, Conflict) and (job.state, job.submitted) == ("paused", 2)
+    else:
+        assert (job.state, job.submitted, job.open_count, b"kk" in job.labels) == ("closed", 1, 1, False)
