@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallyhouse.gateway.presence.leases import Cause
 from tallyhouse.wire.frames import frame
 from tallyhouse.wire.worker import BEAT
 from tests.seats.bench import Bench
@@ -274,3 +275,16 @@ def test_endless_uploads_hold_up_no_verdict_on_the_dead():
     dead.freeze()
     trickle(bench, uploader, 1.1)
     assert outcome(bench) == [("complete", {"fresh": 2, "silent": 1})]
+
+
+def test_a_greeting_that_stalls_holds_no_input_for_long():
+    bench = Bench(fanout=2, floor=1, patience=None)
+    _, sent_away = bench.hire("ab", work_s=0)
+    bench.nodes["b"].gateway.connections.close(sent_away.connection, Cause.EXCUSED)
+    sent_away.freeze()
+    bench.submit()
+    bench.run(0.5)
+    bench.nodes["c"].accept(sent_away)  # and its hello never comes
+    assert not bench.shards[1].machine.jobs[1].opened
+    bench.run(1.1)
+    assert bench.shards[1].machine.jobs[1].opened
