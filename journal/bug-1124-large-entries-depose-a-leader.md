@@ -17,3 +17,4 @@ A watchdog that dumped stacks crashed one traced replica in the middle of a dump
 
 **What is left.** On crowded cores, with the host withholding about a sixth of the CPU, the test still saw an election in one run of seven. A step of 50 ms leaves 80 ms for any stall.
 For a time the test excused an election that followed a witnessed stall, and ignored the catalog's. It now counts every group's again. One that follows a witnessed stall is an expected failure, checked last, and any other fails.
+At most one more may follow it, as in each of three runs under injected stalls. In one of those three the witness saw no stall at the first election, which is not traced.

@@ -28,7 +28,7 @@ REFUSAL = b"!"  # begins a process's last message, which says why it cannot work
 ONCE = "Do that under `if not th.is_isolated():`, so that only the worker does it"
 _LOOK_S = 0.01
 _WRITES = os.O_WRONLY | os.O_RDWR
-_HASHED_BYTES = 1 << 24  # a larger file is known by its time and size
+_BLOCKS, _BLOCK_BYTES = 256, 1 << 16  # of a file that are hashed, at even steps: all of one up to 16 MiB
 _SETTINGS = "tallyhouse.config.files"  # the module that reads profiles, whose tokens are meant to change
 _SHARING = "multiprocessing.managers", "_create"  # a module, and its function
 
@@ -189,11 +189,11 @@ class Rerun:
             return
         self.read[path] = ""  # or to open it here would come back here
         with suppress(OSError), open(path, "rb") as file:
-            status = os.stat(file.fileno())
-            if status.st_size > _HASHED_BYTES:
-                self.read[path] = f"{status.st_mtime_ns} {status.st_size}"
-            else:
-                self.read[path] = hashlib.file_digest(file, "sha256").hexdigest()
+            size = os.stat(file.fileno()).st_size
+            running = hashlib.sha256(size.to_bytes(8))
+            for start in range(0, size, max(_BLOCK_BYTES, size // _BLOCKS)):
+                running.update(os.pread(file.fileno(), _BLOCK_BYTES, start))
+            self.read[path] = running.hexdigest()
 
     def _note_manager(self) -> None:
         """If one that was started here is being asked for a shared object."""

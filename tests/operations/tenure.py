@@ -21,7 +21,7 @@ def elections(cluster):
 
 @contextlib.contextmanager
 def watching_elections(cluster, folder):
-    """Gives a list that has them afterwards. It fails unless the first came while the machine stalled."""
+    """Gives a list that has them afterwards. It fails unless they are a stall's, and a hand-back."""
     before, stalls, won = len(elections(cluster)), [], []
     with contextlib.closing(Starvation(folder, lambda _, *stall: stalls.append(stall))) as machine:
         pids = (each for name in cluster.names for each in cluster.pids(name).items())
@@ -31,5 +31,7 @@ def watching_elections(cluster, folder):
         yield won
         won += elections(cluster)[before:]
         time.sleep(2 * SAMPLE_S)
-    is_held_up = won and any(began - SAMPLE_S < won[0] < ended + ELECTION_S for _, began, ended in stalls)
+    is_held_up = 0 < len(won) <= 2 and any(
+        began - SAMPLE_S < won[0] < ended + ELECTION_S for _, began, ended in stalls
+    )
     assert not won or is_held_up, f"elections at {won}, and stalls at {stalls}"

@@ -17,6 +17,7 @@ import pytest
 import tallyhouse as th
 from tallyhouse import values
 from tallyhouse.config.profile import write_profile
+from tallyhouse.rerun import Rerun
 from tallyhouse.wire import worker as wire
 from tests.worker.hosts import eventually, running, script
 from tests.worker.scripted import Gateway, tasks
@@ -483,6 +484,18 @@ def test_a_version_starts_no_process_that_has_read_another_rubric(gateway, profi
             rows.append(gateway.row()[1:])
             assert rows[-1] in ((values.INT, 1), (wire.RELEASED, 0)) and len(rows) <= 2
         assert "rubric.txt has changed since the worker started" in process.communicate(timeout=30)[1]
+
+
+def test_a_large_file_is_known_by_its_content_and_not_its_time(tmp_path):
+    def found(data, at):
+        (path := tmp_path / "model").write_bytes(data)
+        os.utime(path, (at, at))
+        state = Rerun(None, 0, 0, 0, 0)
+        state._note_read(str(path))
+        return state.read[str(path)]
+
+    model = random.Random(0).randbytes(20 << 20)
+    assert found(model, 1) == found(model, 2) != found(model[::-1], 2)
 
 
 def test_the_first_process_draws_as_the_worker_would(gateway, profile):
