@@ -13,6 +13,6 @@ To store them all again would be millions of records in the log.
 It now sweeps only up to the last time at which it was level with a leader. That is known to within 2 s, so a record with less left is not extended.
 
 **Cost.** A field of a job, in shard format 10. Each extended record is rewritten once, when its first expiry comes, and its pack is taken apart. A replica without a leader frees nothing that expires.
-Rounds from before a lowering get a later raise on top of their own longer time. Raises from before the upgrade are not known.
+Rounds from before a lowering get a later raise on top of their own longer time: see [3161](bug-3161-keep-lowered-and-put-back.md). Raises from before the upgrade are not known.
 
 **Tests.** `tests/rounds/test_raised_keep.py`, and `tests/replica/test_absent_replicas.py` for the replica that was away. The tester's script held in its one run.

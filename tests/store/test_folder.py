@@ -66,6 +66,8 @@ def test_a_move_copies_only_the_objects_that_the_new_store_lacks(tmp_path):
     new.write(f"1/2/{ID}", [b"data"])
     assert asyncio.run(copy_missing(old, new, [1, 2])) == 1
     assert [path.read_bytes() for path in tmp_path.glob("new/cluster/*/*/*")] == [b"data"] * 2
+    (cut_short := tmp_path / f"new/cluster/1/2/{ID}").write_bytes(b"da")
+    assert asyncio.run(copy_missing(old, new, [1, 2])) == 1 and cut_short.read_bytes() == b"data"
 
 
 @pytest.mark.parametrize(("total", "free", "room"), [(100 * GIB, 2 * GIB, GIB), (1000, 500, 400)])

@@ -43,6 +43,9 @@ class Backend(Protocol):
 
     def listing(self, shard: int, job: int, page: int) -> AsyncIterator[list[Listed]]: ...
 
+    async def sizes(self, shard: int, job: int) -> dict[str, int]:
+        """Of all in the job's folder, by name."""
+
     async def delete(self, paths: list[str]) -> None: ...
 
     def read(self, path: str) -> Iterator[bytes]:

@@ -95,6 +95,12 @@ class Bucket:
                     Listed(each["path"][len(prefix) :], each["last_modified"].timestamp()) for each in some
                 ]
 
+    async def sizes(self, shard: int, job: int) -> dict[str, int]:
+        prefix = self._prefix + folder_of(shard, job) + "/"
+        with in_reach(self._name):
+            pages = obstore.list(self._store, prefix)
+            return {each["path"][len(prefix) :]: each["size"] async for some in pages for each in some}
+
     async def delete(self, paths: list[str]) -> None:
         with in_reach(self._name), suppress(FileNotFoundError):
             await obstore.delete_async(self._store, [self._prefix + path for path in paths])

@@ -96,6 +96,9 @@ class Folder:
             while some := await self.in_reach(lambda: list(islice(files, page))):
                 yield some
 
+    async def sizes(self, shard: int, job: int) -> dict[str, int]:
+        return await self.in_reach(_sizes_in, self._own / folder_of(shard, job))
+
     async def delete(self, paths: list[str]) -> None:
         await self.in_reach(self._delete, paths)
 
@@ -207,6 +210,14 @@ def _pieces_of(file: BinaryIO) -> Iterator[bytes]:
     with file:
         while piece := file.read(limits.MIB):
             yield piece
+
+
+def _sizes_in(folder: Path) -> dict[str, int]:
+    sizes = {}
+    for each in _files_in(folder):
+        with suppress(FileNotFoundError):
+            sizes[each.name] = (folder / each.name).stat().st_size
+    return sizes
 
 
 def _files_in(folder: Path) -> Generator[Listed, None, None]:

@@ -4,9 +4,7 @@ import asyncio
 from collections.abc import Iterable
 
 from tallyhouse.errors import NotFound
-from tallyhouse.store.backend import DRAFT, Backend, folder_of
-
-PAGE_OBJECTS = 1000
+from tallyhouse.store.backend import DRAFT, Backend, Listed, folder_of
 
 
 async def copy_missing(old: Backend, new: Backend, shards: Iterable[int]) -> int:
@@ -14,14 +12,15 @@ async def copy_missing(old: Backend, new: Backend, shards: Iterable[int]) -> int
     count = 0
     for shard in shards:
         for job in await old.jobs(shard):
-            for name in sorted(await _names(old, shard, job) - await _names(new, shard, job)):
-                count += await asyncio.to_thread(_copy, old, new, f"{folder_of(shard, job)}/{name}")
+            wanted, found = await old.sizes(shard, job), await new.sizes(shard, job)
+            for name, size in wanted.items():
+                if found.get(name, -1) >= size or DRAFT in name or not Listed(name, 0.0).id:
+                    continue
+                path = f"{folder_of(shard, job)}/{name}"
+                if name in found:  # an earlier copy was cut short
+                    await new.delete([path])
+                count += await asyncio.to_thread(_copy, old, new, path)
     return count
-
-
-async def _names(store: Backend, shard: int, job: int) -> set[str]:
-    pages = store.listing(shard, job, PAGE_OBJECTS)
-    return {each.name async for page in pages for each in page if each.id and DRAFT not in each.name}
 
 
 def _copy(old: Backend, new: Backend, path: str) -> bool:
