@@ -58,6 +58,7 @@ def test_a_job_pays_only_for_the_seats_that_it_gets(shard, shape):
     for job in 1, 2:
         bench.enqueue(200, job)
     assert 0.4 <= share_of_first_job(bench) <= 0.6
+    assert sum(len(worker.tasks) for worker in bench.workers) > 0.8 * 9 * 20 / 0.3  # so few slots idled
 
 
 def test_seats_do_not_pile_up_behind_a_hung_call_and_then_pass_the_rate():

@@ -247,7 +247,7 @@ class Admission:
 
     def _claim(self, line: Line, head: Job, need: Need, clock: float) -> None:
         """For a head that has to wait. It saves all the slots that it is short of, and enough of others."""
-        priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head.spec)
+        priority, turn, specs = head.spec.priority, line.turn(line.jobs[0][0]), _specs(head)
         parts = [(tag, part, self._supply(head, specs[tag], part)) for tag, part in _parts(need)]
         if any(supply.free for *_, supply in parts):
             line.saving_since = min(line.saving_since, clock)
@@ -397,7 +397,7 @@ class Admission:
 
     def _open(self, job: Job, choices: list[Need], line: Line | None, clock: float) -> Open | None:
         """`line` is the one that the job heads. Without one, it starts only on slots that are free."""
-        specs, number = _specs(job.spec), job.opened + self._opened_by_job[job.id] + 1
+        specs, number = _specs(job), job.opened + self._opened_by_job[job.id] + 1
         if self._opened >= ENTRY_OPENS or self._must_wait(job.spec, clock):
             return None
         if self._overload.holds_back(job.spec):
@@ -500,8 +500,11 @@ def _parts(need: Need) -> list[tuple[str, Need]]:
     return [(tag, need.of(tag)) for tag in need.panel] or [("", need)]
 
 
-def _specs(spec: JobSpec) -> dict[str, JobSpec]:
-    """Under the same tags."""
+def _specs(job: Job) -> dict[str, JobSpec]:
+    """Under the same tags. With time to spare, a round's later waves can wait for their slots."""
+    spec = job.spec
+    if spec.wave and spec.seats_per_worker == 1 and has_spare_time(job):
+        return {"": spec.with_seats(min(spec.wave, spec.fanout))}
     return spec.by_tag if spec.panel else {"": spec}
 
 
