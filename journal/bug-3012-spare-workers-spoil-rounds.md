@@ -18,4 +18,7 @@ Starting only one round for each count would be safe, but would slow every first
 
 **Cost.** A first burst takes a few more round trips to fill the last slots. Small fleets with few free slots get smaller frames. Jobs whose rounds take under a third of their deadline are admitted as before, and periodic rounds are dealt as before.
 
+It also costs slots where several shards have tight backlogs for the same few workers. With 3 shards, 12 workers of 32 slots and a deadline of 1.9 tasks, the bench sealed 415 rounds in 2.2 s without the rule, and 394 with it.
+A first version took each of a rival's seats for a round of its own, sealed 383, and failed `test_rival_backlogs.py`.
+
 **Test.** `test_a_round_starts_only_on_slots_of_enough_different_workers` in `tests/seats/test_slots.py`. Eight of its ten cases failed before.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, on 0.8.0.
 
-**How it showed.** Twelve judges, and two jobs of fan-out six asked in turn. In 8 of 8 fleets a job never heard some judges in 150 rounds, and its mean was off by up to 1.2 of 5.5.
+**How it showed.** Twelve judges, and two jobs of fan-out six asked in turn. In 8 of 8 fleets a job never heard some judges in 150 rounds, and its mean was off by up to 1.2 of 5.5. Afterwards it was 0 of 8.
 
 **Cause.** A gateway's ring of workers had a fixed order and one cursor for each need. Any pattern of traffic whose seats add up to a lap repeats on the same workers.
 The leader's rotation among a home's gateways was a plain counter, with the same flaw.

@@ -16,7 +16,7 @@ Afterwards all 30 were complete.
 | Rolls and open panels, which are in every update | 8 bytes each |
 | A shard's claims | 1 MiB, the highest priorities first |
 
-A large need also rests longer between counts, by its bytes, and is reported without its parts while no worker meets it. A node logs any frame that it refuses from another.
+A large need also rests longer between counts, by its bytes, and is reported without its parts while no worker meets it. A node logs a warning for any frame that it refuses from another, once that has been admitted.
 
 **Options.** Sending each need's parts by number would make them small, but thousands of busy needs would still need pages. Cutting any notice into pieces at the link would refuse nothing, but a leader would still decode 100 MB in one step.
 

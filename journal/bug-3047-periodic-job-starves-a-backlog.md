@@ -14,7 +14,7 @@ Beside such a claim, a job with time to spare keeps up to a seat for each worker
 
 Counting only the seats that rank ahead was the tester's idea. A leader does not know gateways' virtual clocks, and that would have left the second cause.
 
-**Cost.** Such a backlog's rounds take about one task longer. A job with no time to spare still starts a round only when others have had as many slots, so it gets about half, whatever its priority.
+**Cost.** Such a backlog's rounds take about one task longer. A job with no time to spare still starts a round only when others have had as many slots, so from reading it may get only about half, whatever its priority. That was not run.
 
 ## 3048: with waves
 
@@ -24,6 +24,8 @@ Counting only the seats that rank ahead was the tester's idea. A leader does not
 
 **Fix.** It pays for its first wave, or for as many seats as there are workers for, and for each further wave when that is logged. Charging all and refunding at the seal would still have starved it for a round's time, and a new leader would refund what it never charged.
 
-**Cost.** A round with waves still waits for its whole fan-out's slots, unless it has time to spare.
+The script then gave 704 tasks to 716, but half of the slots idled while such a round gathered slots for its whole fan-out. So one with time to spare now waits only for its first wave's.
+
+**Cost.** A round with waves and a tight deadline still waits for all of them.
 
 **Tests.** `tests/seats/test_one_order.py`, with both jobs on one shard and on two.

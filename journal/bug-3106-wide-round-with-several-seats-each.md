@@ -9,6 +9,8 @@
 **Fix.** `Places` and the report's count work on the holds' columns in NumPy. Only holds whose workers have moved, or whose seats are shared or wait again, are looked at one by one.
 Keeping the places up to date would cost less still, but holds change in a dozen places, some in C, and a count that drifted would give a wrong status.
 
+The tester's script then took 9 s of the gateway's CPU, and spoilt no round (one run).
+
 **What is left.** A step still passes over all the holds in C. The leader's roll call loops over a round's answers in Python, but only while some seat has no worker that could take it.
 
 **Test.** `test_a_gateways_step_does_not_grow_with_the_seats_that_a_round_has_had` in `tests/seats/test_several_seats.py`.
