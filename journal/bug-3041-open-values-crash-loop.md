@@ -26,6 +26,11 @@ Only the leader acts on it, so a shard that is over it applies its log as before
 - Rounds with no workers were charged for their whole fan-out.
 - A job that waited for room had its submits refused as `Overloaded`. They queue.
 
+Independent model testers then found two more, each of which had values refused that could have been foreseen:
+
+- **3170.** Room was reserved only for the seats that had workers as a round opened. It is now for the whole fan-out, unless there are none.
+- **3171.** A new leader forgot what was reserved. It now reserves for the open rounds, within the budget. It does not know the sizes that the last leader had learnt, but only those of vectors and of what the rounds hold.
+
 **Result.** One run each: the tester's script, and the same with `Collect` and random values, whose size nothing foretells. No replica died, the other job's slowest seal took 0.06 s and 0.13 s, and the delete went through.
 
 **Cost.** With 8 GiB and three replicas a node, a job may expect 256 MiB: 36 rounds of eight seats of 1 MiB, or 1,300 of five of 50 KB. More wait, even with slots free.

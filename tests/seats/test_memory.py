@@ -92,11 +92,30 @@ def test_values_that_nobody_expected_are_refused_at_the_limit_and_other_jobs_go_
     assert sealed(bench, 6) == ["complete"] * 5
 
 
-def test_room_that_was_reserved_is_kept_from_a_job_that_brings_more_than_was_expected():
+def test_room_is_reserved_for_workers_that_come_after_a_round_has_opened():
+    bench, vector = Bench(aggregate=VectorMean(12_500), fanout=8, deadline=600), np.ones(12_500)
+    bench.surroundings.memory_bytes = BUDGET
+    workers = bench.hire("abca", value=vector, slots=100)
+    bench.enqueue(20)
+    bench.run(1)
+    workers += bench.hire("bcab", value=vector, slots=100)
+    for worker in workers:
+        bench.run(1)
+        worker.work_s = 0
+    bench.run(5)
+    assert sealed(bench, 1) == ["complete"] * 20
+
+
+@pytest.mark.parametrize("has_election", [False, True])
+def test_room_that_was_reserved_is_kept_from_a_job_that_brings_more_than_was_expected(has_election):
     bench = Bench(aggregate=VectorMean(12_500), fanout=3, deadline=600, needs=("first",))
     bench.surroundings.memory_bytes = BUDGET
     first = bench.hire("abc", value=np.ones(12_500), slots=1000, tags=["first"])
     bench.enqueue(18)
+    if has_election:
+        bench.run(1)
+        bench.elect()
+        bench.run(1)
     bench.job(2, aggregate=Collect(), fanout=3, deadline=600, needs=("second",))
     bench.hire("ab", work_s=0.5, value=VALUE, slots=1000, tags=["second"])
     bench.hire("c", slots=1000, tags=["second"])

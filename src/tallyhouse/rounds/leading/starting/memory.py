@@ -14,6 +14,7 @@ replicated/inputs.py.
 import math
 from collections import Counter
 from collections.abc import Iterable
+from operator import attrgetter
 
 from tallyhouse import limits
 from tallyhouse.errors import Overloaded
@@ -40,7 +41,7 @@ class Memory:
     def __init__(self, jobs: Jobs, values: ValuesDue, surroundings: Surroundings) -> None:
         self._jobs, self._values, self._surroundings = jobs, values, surroundings
         self._state_bytes: dict[int, float] = {}  # the mean, by job
-        self._seats: dict[int, int] = {}  # by job: of its last round, that had workers
+        self._seats: dict[int, int] = {}  # by job: that its last round was expected to fill
         self._reserved: dict[int, float] = {}  # by job, for each of its open rounds
         self._unfilled: dict[int, float] = {}  # by job: reserved, and yet to come
         self._all_unfilled = 0.0
@@ -48,6 +49,18 @@ class Memory:
         self._teams_taken: Counter[str] = Counter()
         self._all_taken = 0
         self._budget = self._excused = 0
+        self._inherit()
+
+    def _inherit(self) -> None:
+        """Reserves for the last leader's rounds, as far as the budget goes and their sizes can be told."""
+        budget, wanted = self._surroundings.memory_bytes, dict[int, float]()
+        for job in filter(attrgetter("open_count"), self._jobs.values()):
+            expected = job.open_count * self._round_bytes(job, job.spec.fanout, job.open_count)
+            if expected > LITTLE_BYTES and self._held(job) <= budget / 2:
+                wanted[job.id] = max(0.0, min(expected, budget / 2) - self._held(job))
+        share = min(1.0, max(0, budget - self._jobs.held_bytes.total) / (sum(wanted.values()) or 1.0))
+        for job in map(self._jobs.__getitem__, wanted):
+            self._reserved[job.id] = (self._held(job) + share * wanted[job.id]) / job.open_count
 
     def begin(self) -> None:
         """Call it for each entry."""
@@ -89,7 +102,11 @@ class Memory:
         )
 
     def started(self, job: Job, seats: int, opening: int) -> None:
-        """So many of its rounds open in this entry, the last with workers for so many seats."""
+        """So many of its rounds open in this entry, the last with workers for so many seats.
+
+        More workers may come, so one that has any is expected to fill them all.
+        """
+        seats = job.spec.fanout if seats else 0
         count, self._seats[job.id] = job.open_count + opening, seats
         each = self._round_bytes(job, seats, count)
         if each * count > LITTLE_BYTES or job.id in self._reserved:
