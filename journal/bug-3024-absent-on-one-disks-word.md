@@ -28,4 +28,4 @@ A replica of format 5 or 6 counts until its first comparison, since it does not 
 
 **Tests.** `tests/replica/test_absence.py`. The script of 3025 failed before and holds now. That of 3024 found no suitable block on this source, so it was adapted to fold the write-ahead log in first, and holds.
 
-**Cost.** One call to a peer for each lookup that misses, and for each page of a scan. That is a round trip for each batch of keys that do not count up. A peer that has just frozen adds 50 ms, for half a second. It was not timed.
+**Cost.** One call to a peer for each lookup that misses, and for each page of a scan. That is a round trip for each batch of keys that do not count up. A peer that has just frozen adds 50 ms, for half a second. On three busy cores, 40,000 random keys were mapped at 1,755 and 1,780 a second, against 1,174, 1,965 and 1,850 without the call. A lone submit took 17 and 22 ms, against 18, 14 and 14.

@@ -210,3 +210,18 @@ def test_an_error_in_the_service_ends_the_run(tmp_path):
             await group.tasks["a"]
 
     asyncio.run(main())
+
+
+def test_a_log_whose_folder_is_deleted_is_written_afresh(tmp_path):
+    async def main():
+        async with Group(tmp_path, ["a"]) as group:
+            await group.commit(b"one")
+            (folder := tmp_path / "a" / "group-0").rename(tmp_path / "gone")
+            await group.commit(b"two")
+            await group.until(lambda: (folder / "snapshot").exists() and not group.hosts["a"].status().alarm)
+            await group.stop("a")
+            group.start("a")
+            await group.commit(b"three")
+            assert list(dict.fromkeys(group.notes["a"].applied)) == [b"one", b"two", b"three"]
+
+    asyncio.run(main())

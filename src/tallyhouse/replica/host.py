@@ -1,6 +1,7 @@
 """Runs a member on asyncio, with its disk work on threads so that the loop never waits for a disk."""
 
 import asyncio
+import contextlib
 import fcntl
 import logging
 import math
@@ -57,7 +58,7 @@ class Host:
     ) -> None:
         self._send = send
         self._after_step = after_step
-        folder = data / f"group-{group}"
+        folder = self._folder = data / f"group-{group}"
         folder.mkdir(parents=True, exist_ok=True)
         self._data = DiskFolder(data)
         self._data.sync()
@@ -281,6 +282,10 @@ class Host:
     def _perform(self, job: Job) -> Result | Exception:
         try:
             result = self._store.perform(job)
+            if isinstance(result, FileNotFoundError):  # the scrub then replaces whatever was in it
+                with contextlib.suppress(OSError):
+                    self._folder.mkdir()
+                    self._data.sync()
             if self._token and isinstance(job, Write) and result is None:
                 self._data.remove(self._token)
                 self._data.sync()
