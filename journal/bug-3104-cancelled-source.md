@@ -8,4 +8,4 @@
 
 **Fix.** In a job that is followed, every such round is [cut](bug-3030-cut-and-thin-rounds.md), and any other grade of the input comes before it. To pass the round on would break the promise that a cancelled round is never an answer.
 
-**Cost.** Such a round is paid for again under `retry`. **Test.** The last in `tests/client/test_fullest_round.py`.
+**Cost.** Such a round is paid for again under `retry`. **Test.** `tests/client/test_fullest_round.py`.

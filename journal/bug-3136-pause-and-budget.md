@@ -6,6 +6,6 @@
 
 **Cause.** `update` took the handle's `spec` for what its caller had seen, but every change and some reads refresh that.
 
-**Fix.** The handle keeps the budget that it last gave its caller: by `client.job`, `info()` or a change of the budget. `budget=None` still removes every name, since that is what it asks for.
+**Fix.** The handle keeps the budget that it last gave its caller: by `client.job` or `info()`, with its own changes since. `budget=None` still removes every name, since that is what it asks for.
 
-**Cost.** None. **Test.** The last in `tests/client/test_budget_changes.py`.
+**Cost.** None. **Test.** `tests/client/test_budget_changes.py`.

@@ -47,3 +47,10 @@ def test_another_call_does_not_count_as_having_seen_the_budget(client, crew, bet
         job.update(budget={"usd": 100, "tokens": 2})
     job.update(budget={"tokens": 2})
     assert job.info().spec.budget == {"tokens": 2, "calls": 5}
+
+
+def test_a_change_of_its_own_does_not_count_as_having_seen_anothers(client, crew):
+    job = crew.job(th.Sum(), budget={"tokens": 1})
+    client.job(job.name).change_budget({"usd": 10})
+    job.update(budget={"tokens": 2}), job.change_budget({"calls": 1}), job.update(budget={"tokens": 3})
+    assert job.info().spec.budget == {"tokens": 3, "usd": 10}

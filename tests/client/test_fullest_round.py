@@ -59,3 +59,18 @@ def test_a_complete_round_that_a_cancel_closed_is_asked_again_only_for_a_followe
     assert follower.seal(key="k", timeout=30).status == "short"
     assert job.submit(0, key="k", retry=True).result(30).round == 2
     assert follower.seal(key="k", timeout=30).status == "complete"
+
+
+def test_a_cut_round_that_is_asked_again_in_vain_is_still_the_answer(crew):
+    async def grade(task, _):
+        if task.round > 1:
+            raise th.Abstain("not now")
+        return await asyncio.sleep(150 * (task.seat == 2), 1)
+
+    crew.hire(grade, 3)
+    job = crew.job(th.Sum(), fanout=3, quorum=1, deadline=200)
+    first = job.submit(0, key="k")
+    eventually(lambda: len(crew.outcomes) == 2, 30)
+    job.cancel(running=True)
+    assert first.result(30).status == "partial"
+    assert [seal.round for seal in job.map({"k": 0})] == [1] and job.info().submitted == 2

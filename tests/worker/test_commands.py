@@ -117,3 +117,10 @@ def test_a_save_that_could_be_either_tasks_is_refused_and_its_program_is_then_no
         answers = [gateway.ask(origin, 1) for origin in (4, 5)]
     assert answers[0] != answers[1] and wire.ERROR not in dict(answers)
     assert caplog.text.count("into its saves and spend") == 1
+
+
+def test_spend_with_no_task_id_fails_no_task_of_a_process_that_has_had_one_job(gateway):
+    program = NAMELESS_SAVE.replace('{"save": "whose?"}', '{"spend": {"usd": 1}}')
+    with serving(command(gateway.profile, program, slots=1)):
+        gateway.accept()
+        assert gateway.ask(1, 0) == gateway.ask(2, 1) != gateway.ask(3, 0)

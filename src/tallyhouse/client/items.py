@@ -26,6 +26,7 @@ class Item:
     grade: SealRecord | None = None  # of its latest that was not short
     fallback: SealRecord | Exception | None = None  # while it is recalled: its outcome, should that fail
     is_withdrawn: bool = False  # its driver has cancelled it, so it gets no new round
+    is_regraded: bool = False  # its key had a cut round, which this run asked again
     only_found: bool = False  # its latest submit could start no round
     round: int = 0  # the latest that a submit gave it
     seen: int = 0  # a count of the job's changes from before any cancel of it: see Caller

@@ -373,6 +373,8 @@ class Job:
             given = checked_amounts("the budget", spec["budget"])
             budget = partial(budgets.replaced, self._budget_seen or {}, given)
         await self._change(spec=spec, budget=budget)
+        if "budget" in spec:
+            self._budget_seen = given if budget else None
         if (named := self._named.after(settings)) != self._named:
             self._namings.append(named)
 
@@ -382,6 +384,7 @@ class Job:
             raise Invalid("give the budget's changes as a dict, such as {'tokens': 5e6}")
         amounts = checked_amounts("the budget", {name: n for name, n in changes.items() if n is not None})
         await self._change(budget=partial(budgets.changed, {**changes, **amounts}))
+        self._budget_seen = budgets.changed({**changes, **amounts}, self._budget_seen or {})
 
     async def pause(self) -> None:
         """Open no more rounds until `resume`. Open ones finish, and submitted inputs queue."""
@@ -579,8 +582,6 @@ class Job:
 
     async def _change(self, **fields: Any) -> None:
         self.spec = (await self._caller.change(self._in_time(), **fields)).spec
-        if fields.get("budget") or "budget" in fields.get("spec", ()):
-            self._budget_seen = self.spec.budget
 
     def _in_time(self) -> Ask:
         """For the calls of one operation, which share the client's timeout."""

@@ -275,6 +275,7 @@ class Retries:
             self.short_keys.add(item.key)
         best = item.grade or item.seal
         may_hide = self.enabled == "thin" and _may_be_thin(best) and not (item.grade and item.was_sealed)
+        may_hide |= item.is_regraded and best.status != "complete"
         if may_hide and item.fallback is None:
             self._recall(item, best)
         else:

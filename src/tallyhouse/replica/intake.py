@@ -106,6 +106,7 @@ class Intake:
         self._lines, self._turns, self._disks = Lines(self._answer), turns, disks
         self._asking = Asking(shard, archive, self._judges)
         self._objects = objects
+        self._regraded: dict[bytes, bool] = {}  # by request, for the batches in hand: see Taken
         self._waiting_since: dict[int, float] = {}  # by job, so that a batch's submits share one wait
 
     async def submit(self, call: Submit) -> int:
@@ -118,7 +119,11 @@ class Intake:
         job = await self.job(call.job)
         if not call.submits or call.submits[0].needs_workers:
             await self._await_fleet(job, call)
-        outcomes = await self._join(job, call.submits)
+        self._regraded |= (requests := {each.request: False for each in call.submits})
+        try:
+            outcomes = await self._join(job, call.submits)
+        finally:
+            regraded = {each for each in requests if self._regraded.pop(each, False)}
         leader = self._leader()  # a caller that met an election asks the next leader
         if any(isinstance(outcome, Conflict) for outcome in outcomes):
             questions.check_judges(job, call)  # which is no one key's conflict
@@ -130,6 +135,8 @@ class Intake:
         held = job.restored_wait or leader.why_held(job)
         taken = Taken(answers, job.opened, job.sealed, job.submitted, lack, slowdown, job.settled, held)
         taken.going_on = [number for number in call.awaited if goes_on(self._shard.machine.jobs, job, number)]
+        pairs = zip(call.submits, answers, strict=True) if regraded else ()
+        taken.regraded = [n for each, n in pairs if each.request in regraded and isinstance(n, int)]
         return taken
 
     async def find(self, call: FindKey) -> int:
@@ -387,6 +394,8 @@ class Intake:
             return error
         if _was_short(call, rounds):
             self._leader().fleet.bad_inputs.note_asked_again(job.id, call.request)
+        if call.request in self._regraded and not call.instead_of:
+            self._regraded[call.request] = any(asked.was_cut for asked in rounds)
         command.replaces = last.round
         command.earlier = questions.worth_remembering(rounds, job.spec.version or call.version)
         if call.is_draft and rounds and rounds[0].status != "expired":

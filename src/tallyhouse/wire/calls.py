@@ -142,6 +142,7 @@ class Taken(Struct, array_like=True):
     settled: int = 0  # rounds, the sealed ones included
     held: str = ""  # why its queue does not move, if that is for workers, a version or a resume
     going_on: list[int] = []  # the `awaited` rounds that have not settled, and that no cancel has stopped
+    regraded: list[int] = []  # the new rounds among `answers` whose inputs have a grade, which may be fuller
 
 
 class FindKey(Insisting, kw_only=True):

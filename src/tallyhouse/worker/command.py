@@ -108,6 +108,7 @@ class Lines:
         self._warn = warn
         self._task_id = 0
         self._answered_id = 0
+        self._jobs: set[str] = set()  # up to two. While it has had one, any spend is that job's.
         self._tickets: dict[int, bytes] = {}  # by id
         self._asked: dict[int, object] = {}  # by number: the "confirm" of each note of this task that waits
         self._numbers = count(1)
@@ -120,6 +121,8 @@ class Lines:
 
     def request(self, task: Task) -> bytes:
         self._task_id = next(self._task_ids)
+        if len(self._jobs) < 2:
+            self._jobs.add(task.job)
         self._tickets = dict([*self._tickets.items(), (self._task_id, task.ticket)][-_RECENT_TASKS:])
         fields = {name: getattr(task, name) for name in _TASK_FIELDS}
         if task.source:
@@ -200,7 +203,7 @@ class Lines:
                 return
             number = self._task_id
             self._has_nameless_notes.set()
-            if len(self._tickets) > 1:
+            if len(self._tickets) > 1 and (save is not None or len(self._jobs) > 1):
                 raise _unexpected(
                     line, 'a "task_id" in each save and spend, which could be an earlier task\'s'
                 )
