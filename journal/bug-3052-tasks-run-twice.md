@@ -55,8 +55,48 @@ I also expected dealing fewer seats to be nearly free. A quorum then needs the s
 
 - Up to ten rounds that begin near a freeze take 1.5 to 1.9 s, where they took about 1.1 s. If the node's workers died with it, those rounds are `partial`, where spare workers would have completed them.
 - A frozen node's handshakes come within 0.1 s of its workers' leaving, as a killed one's do.
-- Tasks that a gateway sent just before it froze, and had yet to report, still run twice. Waiting for them too would leave the rounds `partial` whenever they had not been sent. That is what the lowest figures below are.
+- Tasks that a gateway sent just before it froze, and had yet to report, still run twice. Waiting for them too would leave the rounds `partial` whenever they had not been sent. It cost some 500 results in the runs where it was traced, and a host that withholds CPU makes it likelier.
 - The full storms were not run for this entry.
+
+## Every run of the finished fix
+
+One at a time on five cores. A run of the whole CI, with the machine to itself, also gave 0.9829 and a p99 of 1,110 ms.
+
+| Run | Late results counted | Complete | p99, ms | The fleet's lag, p99 ms | Every bound and promise |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.9675 | 1.0000 | 1,283 | 95 | held |
+| 2 | 0.9728 | 1.0000 | 1,223 | 19 | held |
+| 3 | 0.9794 | 1.0000 | 1,191 | 31 | held |
+| 4 | 0.9818 | 1.0000 | 1,132 | 11 | held |
+
+Two at a time on five cores, beside other work, which is harsher than CI and makes the p99 say little. 22 of 24 held, from 0.930 to 0.980. These lack only [bug 3220](bug-3220-a-stalled-greeting-holds-an-input.md)'s fix, of the changes to seats.
+
+| Run | Late results counted | Complete | p99, ms | The fleet's lag, p99 ms | Every bound and promise |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.9740 | 1.0000 | 1,470 | 34 | held |
+| 2 | 0.9770 | 1.0000 | 1,633 | 68 | held |
+| 3 | 0.9554 | 1.0000 | 1,588 | 156 | held |
+| 4 | 0.9665 | 1.0000 | 1,805 | 156 | held |
+| 5 | 0.9740 | 0.9967 | 1,788 | 142 | held |
+| 6 | 0.9559 | 0.9992 | 1,818 | 91 | held |
+| 7 | 0.9574 | 1.0000 | 1,702 | 96 | held |
+| 8 | 0.9657 | 0.9992 | 1,443 | 84 | held |
+| 9 | 0.9609 | 1.0000 | 1,460 | 81 | held |
+| 10 | 0.9538 | 1.0000 | 1,781 | 104 | held |
+| 11 | 0.9776 | 1.0000 | 1,423 | 41 | held |
+| 12 | 0.9654 | 1.0000 | 1,344 | 43 | held |
+| 13 | 0.9716 | 1.0000 | 1,243 | 62 | held |
+| 14 | 0.9712 | 1.0000 | 1,772 | 64 | held |
+| 15 | 0.9714 | 1.0000 | 1,237 | 31 | held |
+| 16 | 0.9653 | 1.0000 | 1,256 | 40 | held |
+| 17 | 0.9355 | 0.9983 | 2,066 | 262 | missed |
+| 18 | 0.9635 | 0.9958 | 2,132 | 415 | held |
+| 19 | 0.9637 | 0.9975 | 1,887 | 127 | held |
+| 20 | 0.9304 | 1.0000 | 1,604 | 306 | missed |
+| 21 | 0.9781 | 1.0000 | 1,419 | 44 | held |
+| 22 | 0.9796 | 1.0000 | 1,381 | 69 | held |
+| 23 | 0.9635 | 1.0000 | 1,271 | 39 | held |
+| 24 | 0.9617 | 1.0000 | 1,272 | 33 | held |
 
 **Tests.** `tests/seats/test_stranded.py`: the three cases of a worker that is due back failed before.
 
