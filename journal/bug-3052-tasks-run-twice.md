@@ -1,6 +1,6 @@
 # Bug 3052: a lost node's tasks ran twice
 
-**Found by** CI, where `storm-small.toml` missed its bound of 0.95 on `late_counted_share`, and traced by a model's review. On 0.8.0 it gave 0.940 to 0.972 in 50 runs, and missed in five. **Fixed.**
+**Found by** CI, where `storm-small.toml` missed its bound of 0.95 on `late_counted_share`, and traced by a model's review. On 0.8.0 it gave 0.940 to 0.972 in 50 runs, and missed in five. **Mostly fixed:** the bound now has a margin on a calm host, and was still missed in two runs of 24 on a starved one.
 
 ## Cause
 
@@ -69,7 +69,7 @@ One at a time on five cores. A run of the whole CI, with the machine to itself, 
 | 3 | 0.9794 | 1.0000 | 1,191 | 31 | held |
 | 4 | 0.9818 | 1.0000 | 1,132 | 11 | held |
 
-Two at a time on five cores, beside other work, which is harsher than CI and makes the p99 say little. 22 of 24 held, from 0.930 to 0.980. These lack only [bug 3220](bug-3220-a-stalled-greeting-holds-an-input.md)'s fix, of the changes to seats.
+Two at a time on five cores, beside other work, which is harsher than CI and makes the p99 say little. 22 of 24 held, and the figures ran from 0.930 to 0.980. In both misses the fleet itself lagged by over 250 ms. These lack only [bug 3220](bug-3220-a-stalled-greeting-holds-an-input.md)'s fix, of the changes to seats.
 
 | Run | Late results counted | Complete | p99, ms | The fleet's lag, p99 ms | Every bound and promise |
 | --- | --- | --- | --- | --- | --- |
