@@ -640,3 +640,111 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [1921](bug-1921-batches-timeouts-and-order.md) | A batch's tasks timed out for other tasks' calls, and could get each other's results |
 | [2300](bug-2300-late-starts.md) | Inputs start late beside idle workers |
 | [2380](bug-2380-patience-with-no-gateway.md) | The patience ran while the leader had no gateway |
+| [501](bug-501-a-spoilt-result.md) | A result that is spoilt in the leader's memory is sealed |
+| [2002](bug-2002-rounds-open-at-an-outage.md) | Rounds that are open as the store fails seal short |
+| [3001](bug-3001-a-snapshot-dropped-the-only-copy.md) | Installing a snapshot dropped the only copy of a seal |
+| [3002](bug-3002-a-copy-replaced-the-log.md) | Storage took files that were not its own, and missed the loss of its own |
+| [3003](bug-3003-deleted-history.md) | A deleted history went unnoticed |
+| [3004](bug-3004-grown-cluster-has-one-copy.md) | A cluster that grew from one node kept one copy |
+| [3005](bug-3005-drain-loses-saves.md) | A drain lost saves past a job's 48 MiB |
+| [3006](bug-3006-timed-out-attempt-undoes-a-save.md) | A timed-out attempt undid its successor's save |
+| [3007](bug-3007-close-drops-paused-inputs.md) | Closing a paused job dropped its confirmed inputs |
+| [3008](bug-3008-longer-keep-is-ignored.md) | Seals expired at the old age after `keep` was raised |
+| [3010](bug-3010-old-counts-beside-idle-jobs.md) | Beside idle jobs, an old count of workers was taken as whole |
+| [3011](bug-3011-rounds-start-on-taken-slots.md) | Beside idle jobs, inputs started on slots that were taken |
+| [3012](bug-3012-spare-workers-spoil-rounds.md) | With spare workers, rounds started on slots that they could not use |
+| [3013](bug-3013-a-deaf-node.md) | A node that heard nothing lost its workers' seats |
+| [3014](bug-3014-a-reset-is-no-death.md) | A relay took a reset for a death |
+| [3015](bug-3015-a-relay-on-a-lossy-link.md) | A relay stayed with a node that could not hear it |
+| [3016](bug-3016-many-dead-nodes.md) | A worker's way back allowed for only two dead nodes |
+| [3017](bug-3017-late-ballots.md) | Stalled judges' ballots counted twice, or not at all |
+| [3018](bug-3018-stalled-ballots.md) | Stalled judges' ballots joined no round |
+| [3019](bug-3019-enums.md) | An enum with a label was sent as "" or 0 |
+| [3020](bug-3020-alternating-jobs-split-the-judges.md) | Two jobs that were asked in turn each kept their own half of the judges |
+| [3021](bug-3021-a-lost-round-counted-for-another.md) | After a forced recovery, one key sealed with another's results |
+| [3022](bug-3022-readers-skipped-seals.md) | Readers skipped seals after a recovery or a restore |
+| [3023](bug-3023-an-abandoned-majority-led.md) | An abandoned majority led again |
+| [3024](bug-3024-absent-on-one-disks-word.md) | A graded key was absent, on one file's word |
+| [3025](bug-3025-absent-during-a-mend.md) | A key was absent during a mend |
+| [3026](bug-3026-replaced-inputs.md) | A corrected key went back to its draft |
+| [3027](bug-3027-new-version-undoes-correction.md) | A change of version in `map` undid a correction |
+| [3028](bug-3028-rerun-undoes-correction.md) | A rerun that was killed undid a correction |
+| [3029](bug-3029-replaced-versions.md) | A key gave the grade of a version that its job had moved on from |
+| [3030](bug-3030-cut-and-thin-rounds.md) | A cut round used up its key, and a thinner round replaced a fuller |
+| [3031](bug-3031-thin-retry.md) | `retry="thin"` made grades thinner |
+| [3032](bug-3032-order-of-keys.md) | Another order of a dict's keys reused the first order's grade |
+| [3033](bug-3033-id-before-data.md) | A stream's reader skipped a seal |
+| [3034](bug-3034-left-out.md) | Commands left out answers, or could not get past a gap |
+| [3035](bug-3035-closed-job.md) | `submit` on a closed job hid most of its grades |
+| [3036](bug-3036-late-save.md) | A command's late save became its next task's state |
+| [3037](bug-3037-a-revoked-admin-forced-a-recovery.md) | Nodes followed epochs that they should not have |
+| [3038](bug-3038-admins-revoke-each-other.md) | Two admins revoked each other |
+| [3039](bug-3039-removed-node-signs-tokens.md) | A removed node's secret signs tokens |
+| [3040](bug-3040-a-strangers-listener.md) | Whoever took a stopped relay's port got the workers' token |
+| [3041](bug-3041-open-values-crash-loop.md) | One hung worker put every replica in a crash loop |
+| [3042](bug-3042-paused-jobs-strand-an-input.md) | Paused jobs took the room that an accepted input needed |
+| [3043](bug-3043-long-tags-wedge-a-shard.md) | Long tags made a report that no link would take |
+| [3044](bug-3044-removed-marks.md) | Removed marks were not set again |
+| [3045](bug-3045-a-clean-reboot.md) | With one node down, a clean reboot of another stops the group |
+| [3046](bug-3046-late-flood-never-drains.md) | A flood of late values jammed the gateways |
+| [3047](bug-3047-periodic-job-starves-a-backlog.md) | A backlog did not get its priority or its share |
+| [3048](bug-3048-charged-for-seats-never-offered.md) | A job with waves was charged for seats that it never got |
+| [3049](bug-3049-a-bad-first-block.md) | A bad first block kept a history from mending |
+| [3050](bug-3050-old-uvloop.md) | Uvloop 0.21 and 0.22 close another descriptor |
+| [3051](bug-3051-calls-end-on-time.md) | Calls that did not end, or ended with the wrong error |
+| [3052](bug-3052-tasks-run-twice.md) | A lost node's tasks ran twice |
+| [3053](bug-3053-readers-of-large-seals.md) | Readers of a large seal make other jobs late |
+| [3054](bug-3054-creates-skip-starts.md) | Beside 10,000 jobs, creates made other jobs skip their starts |
+| [3055](bug-3055-churn-stalls-a-new-job.md) | After heavy churn, a new job stalled its shard |
+| [3056](bug-3056-rate-passed-after-a-hung-call.md) | Seats piled up behind a hung call, and then passed the rate |
+| [3057](bug-3057-long-task-dropped-with-attempts-left.md) | A long task is dropped with attempts left (open) |
+| [3058](bug-3058-settled-seals-outlive-keep.md) | A round that settled early outlived `keep` |
+| [3059](bug-3059-export-chases-expiry.md) | `job export` could not catch up with expiry |
+| [3060](bug-3060-edits-at-once.md) | `node add`, run twice at once, spoilt the profiles |
+| [3061](bug-3061-interrupted-renewal.md) | An interrupted `renew` could not be run again |
+| [3062](bug-3062-rsa-ca.md) | `node add` refused an RSA CA |
+| [3063](bug-3063-early-clock-stops-tls.md) | Clocks that were a month early stopped TLS |
+| [3064](bug-3064-unnamed-key-column.md) | `submit --key ""` did not check a large file for repeated keys |
+| [3065](bug-3065-steps-guide.md) | The guide's `steps.py` stuck after a roll-out |
+| [3066](bug-3066-what-the-drill-excuses.md) | The drill's audit excuses too much near a node's fault |
+| [3068](bug-3068-left-out.md) | Two ways in which a live worker is left out |
+| [3100](bug-3100-closed-follower-drops-inputs.md) | A closed third stage dropped inputs that its chain had accepted |
+| [3101](bug-3101-paused-followers-use-up-objects.md) | Paused followers used up a shard's stored objects |
+| [3102](bug-3102-new-follower-revives-expired-rounds.md) | A new follower was given expired rounds |
+| [3103](bug-3103-expiring-object-record.md) | An object's record crashed every replica as it expired |
+| [3104](bug-3104-cancelled-source.md) | A source's round that a cancel closed as `complete` left its follower's key short for good |
+| [3106](bug-3106-wide-round-with-several-seats-each.md) | A wide round with `seats_per_worker` stalled its gateway |
+| [3120](bug-3120-echoed-input-reads-a-file.md) | A command that echoed its input had its worker upload any file |
+| [3121](bug-3121-saved-file-saved-again.md) | Saving a state again, with its file, stopped the worker |
+| [3122](bug-3122-timeout-on-a-follower.md) | `map(timeout=)` over a following job overran by 30 s |
+| [3123](bug-3123-stored-vector-left-the-base.md) | With a store, a vector that was too large left its round `complete` |
+| [3124](bug-3124-map-spins.md) | `map` spun on an input that named another job's blob |
+| [3125](bug-3125-saved-file-copied-late.md) | A command's checkpoint was copied while it was being rewritten |
+| [3126](bug-3126-isolated-processes-mix-rubrics.md) | One isolated worker gave two rubrics' grades under one version |
+| [3127](bug-3127-commands-weight-dropped.md) | A weight beside a command's value was dropped |
+| [3128](bug-3128-new-token-fails-running-tasks.md) | Replacing the workers' token failed running tasks that used the store |
+| [3129](bug-3129-needless-uploads.md) | Large inputs were uploaded in vain, and on the call's time |
+| [3130](bug-3130-upload-time.md) | An upload's time counted as the cluster's silence |
+| [3131](bug-3131-following-command-gets-base64.md) | A following command got its source's files as base64 |
+| [3132](bug-3132-split-batches-pass-a-budget.md) | Split batch calls passed a budget |
+| [3133](bug-3133-hung-batch-swallows-inputs.md) | A hung batch call swallowed inputs without end |
+| [3134](bug-3134-model-in-a-dict.md) | A `TensorMean` inside a dict did not use the store |
+| [3136](bug-3136-pause-and-budget.md) | After `pause()`, `update(budget=)` undid another's limits |
+| [3137](bug-3137-emptied-batch-crosses-answers.md) | A batch handler that emptied its list got past the check of order |
+| [3138](bug-3138-drain-waits-for-a-batch.md) | A drain waited out `batch_wait` |
+| [3140](bug-3140-bare-mount-point.md) | A folder that was not the store took values |
+| [3141](bug-3141-store-moves.md) | Moving a store as the manual said lost values |
+| [3142](bug-3142-restored-rounds-lose-their-input.md) | After a restore, `set_input` let go of the input of reopened rounds |
+| [3143](bug-3143-orphaned-follower.md) | A restore kept a follower without its source |
+| [3145](bug-3145-backup-keeps-to-old-nodes.md) | `backup --follow` stopped once the first nodes had been replaced |
+| [3147](bug-3147-backlog-fills-a-teams-share.md) | A queue on disk filled its team's share, and never ran |
+| [3148](bug-3148-a-swept-state.md) | After a forced recovery, a swept state used up its round |
+| [3149](bug-3149-a-trim-took-young-rounds.md) | After a restore, a trim by age took rounds that were seconds old |
+| [3161](bug-3161-keep-lowered-and-put-back.md) | Lowering `keep` and putting it back extends older seals |
+| [3162](bug-3162-a-deleted-log-folder.md) | A replica whose log's folder was deleted did not mend |
+| [3181](bug-3181-rerun-hides-a-cut-grade.md) | A rerun of `map` gave short for keys that had a cut grade |
+| [3182](bug-3182-follower-of-a-replaced-version.md) | A follower's key gives the second stage of a replaced version's grade |
+| [3185](bug-3185-nameless-spend.md) | Spend with no `task_id` failed a task in each kept process |
+| [3186](bug-3186-second-budget-update.md) | A second `update(budget=)` dropped a cap that its caller never saw |
+| [3220](bug-3220-a-stalled-greeting-holds-an-input.md) | One stalled greeting held an input for 1.8 s |
+| [3230](bug-3230-spool-and-old-numpy.md) | With NumPy 2.0, a submit to a job with a queue on disk could fail |

@@ -42,13 +42,16 @@ def test_one_dial_reaches_the_only_node_that_is_not_frozen():
     async def main(listeners):
         nodes = {name: f"127.0.0.1:{each.getsockname()[1] - WORKER_PORT}" for name, each in listeners.items()}
         dialer, loop = stranded(nodes), asyncio.get_running_loop()
+        assert all(
+            rival.patience_s == dialer.dial.patience_s >= FIRST_PATIENCE_S for rival in dialer.dial.rivals
+        )
         rivals = tuple(replace(rival, patience_s=60) for rival in dialer.dial.rivals)
         dial, running = replace(dialer.dial, rivals=rivals, outlasts_refusal=True), rivals[-2].node
         session = object.__new__(Session)
         session._loop, session._dialer, session._connector = loop, dialer, Connector(loop, dialer)
         session._profile, session._relay = Profile(cluster="c", nodes=nodes, token="t"), None
         async with await asyncio.start_server(echo, sock=listeners[running]):
-            opened = await session._reach(dial)
+            opened = await asyncio.wait_for(session._reach(dial), 20)
             opened.abort()
         dialer.overtaken_by(opened.dial)
         assert dialer.dial.node == running
