@@ -187,7 +187,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | Record | Outcome | Does it stand? |
 | --- | --- | --- |
 | [Why a quicker build was held back](held-back.md) | A p99 of 933 ms and several fixes, but fault tests failed. It lists that work's own entries. | No: its code is lost |
-| [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | About 50 ms of p99, 0.3 cores and 130 ms of failover in the storm. | Yes, and [0.7.0's](cost-of-0.7.0.md) and [0.8.0's](cost-of-0.8.0.md) add to that |
+| [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | About 50 ms of p99, 0.3 cores and 130 ms of failover in the storm. | Yes, and [0.7.0's](cost-of-0.7.0.md) and [0.8.0's](cost-of-0.8.0.md) add to that. [0.9.0's](cost-of-0.9.0.md) do not show |
 | [The baseline](baseline.md) | The first whole system carried the storm on 9 cores, with a p99 of 1.7 s or more. | As a point of comparison |
 | [The figures of 0.1.0](figures-0.1.0.md) | [The storm](storm-0.1.0.png) had a p99 of 934 ms on 4.1 cores. | No: those seat labels were cheaper, and sometimes wrong |
 | [The figures of 0.5.0](figures-0.5.0.md) | The relayed storm had a p99 of 938 to 996 ms on 3.9 to 4.6 cores. It also has 0.8.0's small rounds. | The figures are old |
