@@ -141,3 +141,7 @@ Four landings in a row were refused, each by a different test. A run has about 1
 | Each such stage first waits until the host withholds under 5% of the CPU, for 30 minutes in all at most. | One refusal came with 20 to 55% withheld. No test is run again, and each step prints the share without excusing anything by it. |
 
 Lanes of two cores, one for each test process, were not taken: in the review's one run they failed five tests.
+
+The first whole run of this layout took 2,013 s, with up to 16% withheld during the tests on real processes, and none of those failed by chance. The simulator and the sanitizers now share a stage, since the second's last tests left most cores idle for 90 s.
+
+`test_strangers_past_the_limit_push_out_the_oldest` failed once outside CI, beside 24 other test processes. Its crowd must connect within the time allowed for a greeting, and did not. It is `timed`, so CI gives it room, and it is unchanged.
