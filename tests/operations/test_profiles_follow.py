@@ -50,7 +50,6 @@ def test_running_programs_reach_a_node_that_has_an_earlier_ones_name(tmp_path):
             run("node", "remove", root, "g", "--timeout", 60)
             assert "g" not in load_profile(root / "fleet-2.toml").nodes
             shutil.rmtree(root / "g")
-            new.close()
             assert "an earlier g" in run("node", "add", root, f"g={new.address}", "--gateway-only")
             with running(sys.executable, "-m", "tallyhouse", "serve", root / "g"):
                 eventually(lambda: status_of(one)["live"].get("nodes", {}).get("g"), 40)

@@ -311,7 +311,7 @@ def test_a_bare_mount_point_is_an_outage_even_for_one_node_that_restarts(tmp_pat
         job = job_of(client, "job", 1, **PLAIN)
         reference = Caller(cluster, job).upload(b"data")
         soon(cluster.config("a").store_tenancy.exists)
-        cluster.stop()
+        cluster.kill("a")
         store.rename(tmp_path / "disk"), store.mkdir()
         cluster.start()
         soon(lambda: "has lost its mark" in status_of(cluster)["store_alarm"])
