@@ -144,7 +144,8 @@ Lanes of two cores, one for each test process, were not taken: in the review's o
 
 The first whole run of this layout took 2,013 s, with up to 16% withheld during the tests on real processes, and none of those failed by chance. The simulator and the sanitizers now share a stage, since the second's last tests left most cores idle for 90 s.
 
-`test_strangers_past_the_limit_push_out_the_oldest` failed once outside CI, beside 24 other test processes. Its crowd must connect within the time allowed for a greeting, and did not. It is `timed`, so CI gives it room, and it is unchanged.
+`test_strangers_past_the_limit_push_out_the_oldest` failed once outside CI, beside 24 other test processes. Its crowd must connect within the time allowed for a greeting, and did not. It failed again in the second whole run, while the host withheld 35% of the CPU. It now runs alone, with its body unchanged.
+That gives it room, and is no cure: it still needs 2,048 connections accepted in 3 s, and should be replaced by one that holds the node's clock.
 
 The second run failed one test, whose new node found its port taken. The folders of that step showed the same port in a test that had begun three seconds earlier, and which gave up its claim on a block just before it served there.
 That line is gone. One other test restarted a cluster after `stop` had given its ports back, and now only kills the node. Clashes that had been put down to other checkouts may have had this cause too.

@@ -207,6 +207,7 @@ def test_a_crowd_of_slow_and_oversize_strangers_is_cut_off(victim):
                     pass
 
 
+@pytest.mark.timed(alone=True)  # a node must accept the whole crowd in the 3 s that one may take to greet
 def test_strangers_past_the_limit_push_out_the_oldest(victim):
     for offset in FRONT_PORT, WORKER_PORT, REPLICA_PORT + 1:
         with contextlib.ExitStack() as stack:
