@@ -1,6 +1,9 @@
 """When workers may hold results: before a round can have its quorum, and once it has usually sealed.
 
 A round that is still open by then hurries them.
+
+Both times are taken from the job's last seals. Where results are long on their way, a hold delays its own
+round, and so would lengthen the next. So one of those rounds is always a **control**, with a shorter hold.
 """
 
 import math
@@ -9,12 +12,15 @@ from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
 from tallyhouse.rounds.leading.presence.gateways import Session
-from tallyhouse.rounds.replicated.state import Job, Round
+from tallyhouse.rounds.replicated.state import RECENT_ROUNDS, Job, Round
 from tallyhouse.wire import bitmaps
 from tallyhouse.wire.bitmaps import Bitmap
-from tallyhouse.wire.mesh import HURRY_S
+from tallyhouse.wire.mesh import HURRY_S, job_of
 
 TRANSIT_S = 0.03  # of a result, from its worker to the log
+CONTROL_S = (
+    0.12  # by which a control's hold is shorter. More costs frames: see journal/bug-3420-far-workers.md
+)
 SLOW_TIMES = 1.25  # as long as the job's slowest recent round, that another worker may need for a task,
 LEAST_SHARE = 0.25  # but at least this share of the deadline,
 UNTRIED_SHARE = 0.8  # and this one until a round has been complete
@@ -43,6 +49,12 @@ def hurry(round_: Round, held: Mapping[int, Bitmap], fresh: Bitmap, sessions: It
 def hold_s(job: Job) -> float:
     """How long after its start a round is sure not to have its quorum, going by the job's last rounds."""
     return _hold_s(tuple(job.recent), job.spec.grace, job.spec.deadline)
+
+
+def held_until(job: Job, round_: Round) -> float:
+    """Jobs that keep step have their controls in different rounds."""
+    is_control = (round_.key + job_of(round_.key)) % RECENT_ROUNDS == 0
+    return round_.started + (0.0 if round_.spec.wave else max(0.0, hold_s(job) - CONTROL_S * is_control))
 
 
 def task_s(job: Job, deadline: float) -> float:
