@@ -186,11 +186,12 @@ def leave_unfinished(client, half):
     def job_for(name, handler, **settings):
         return job_of(client, f"{name}-{half}", handler=handler, **usual, **settings)
 
+    has_trials = RELEASE == "9529480a"  # later releases ask for a name where several versions are served
     waiting = job_for("waiting", "comes-later", paused=True)
     waiting.enqueue({"unchosen": 0, "unchosen too": 1})
     waiting.enqueue({"chosen": 2}, version="1")
     trial = job_for("trial", "rival")
-    trial.enqueue(inputs)
+    trial.enqueue(inputs, version=None if has_trials else "2")
     saved = job_for("saved", "never_finish")
     saved.submit(0, key="0")
     eventually(lambda: trial.info().spent and saved.info().spent)
@@ -203,7 +204,9 @@ def leave_unfinished(client, half):
     eventually(lambda: "slowed" in slowed.info().blocked, 20)
     slowed.pause()
     eventually(lambda: slowed.info().sealed == slowed.info().opened, 20)
-    assert trial.info().sealed == 0 < trial.info().opened < len(inputs)
+    assert (
+        trial.info().sealed == 0 < trial.info().opened and (trial.info().opened < len(inputs)) == has_trials
+    )
     assert budgeted.info().opened == 2 and slowed.info().opened < 80
 
 

@@ -26,6 +26,7 @@ from tests.upgrade import summary
 from tests.worker.hosts import eventually, serving
 
 RELEASES = "0.1.0", "cf1cad2", "a7829e1", "5c343fb", "59d82e2", "72387eaa", "4dc047fa", "5263bd40", "9529480a"
+RELEASES += ("b94ee5f1",)
 WAIT_S = 30
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(240)]
