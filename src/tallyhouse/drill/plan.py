@@ -115,6 +115,8 @@ class Plan:
                 self._stall(event)
             case keys.ReplaceJobs():
                 self._replace_jobs(event)
+            case keys.CloseJobs():
+                self._close_jobs(event)
 
     def _machines_of(self, workers: Numbers) -> list[int]:
         machines: list[int] = np.unique(self.workers["machine"][workers]).tolist()
@@ -214,6 +216,12 @@ class Plan:
         readers = [(job.number, reader) for job in running for reader in range(job.kind.readers)]
         for index in self._some(len(readers), event.fraction):
             self.stalls.setdefault(readers[index], []).append((event.at_s, event.at_s + event.for_s))
+
+    def _close_jobs(self, event: keys.CloseJobs) -> None:
+        kind = self.scenario.jobs[event.kind]
+        running = [job for job in self.jobs if job.kind is kind and job.closes == self.end]
+        for index in self._some(len(running), event.fraction):
+            self.jobs[running[index].number] = running[index]._replace(closes=event.at_s)
 
     def _replace_jobs(self, event: keys.ReplaceJobs) -> None:
         """A successor takes up the old job's schedule."""

@@ -214,10 +214,17 @@ class ReplaceJobs(Event, frozen=True, tag="replace_jobs"):
     over_s: Seconds = 0
 
 
+class CloseJobs(Event, frozen=True, tag="close_jobs"):
+    """The load falls, so `recovery_ms_max` shows how long an overload outlasts it."""
+
+    fraction: Share
+    kind: Count = 0
+
+
 AnyEvent = (
     KillWorkers | AddWorkers | PauseWorkers | MuteHeartbeats | PartitionWorkers | SlowWorkers
     | KillNode | PauseNode | IsolateNode | RestartNode | StarveNode | KillRelays | PauseRelays
-    | StallReaders | ReplaceJobs
+    | StallReaders | ReplaceJobs | CloseJobs
 )  # fmt: skip
 
 
@@ -317,6 +324,10 @@ def _check_event(scenario: Scenario, event: AnyEvent, where: str) -> None:
     if isinstance(event, AddWorkers) and event.pool >= len(scenario.workers):
         raise Invalid(
             f"`{where}.pool` is {event.pool}, but pools count from 0 and there are {len(scenario.workers)}"
+        )
+    if isinstance(event, CloseJobs) and event.kind >= len(scenario.jobs):
+        raise Invalid(
+            f"`{where}.kind` is {event.kind}, but kinds count from 0 and there are {len(scenario.jobs)}"
         )
     if isinstance(event, RestartNode) and event.target not in ("each", *scenario.cluster.names):
         raise Invalid(f"`{where}.target` must be each, or one of {', '.join(scenario.cluster.names)}")
