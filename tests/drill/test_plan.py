@@ -115,3 +115,11 @@ def test_workers_and_the_audit_draw_the_same_values():
     column = workload.draw(workload.salt(4999, np.full(len(seats), 3_000_000, np.uint64)), seats)
     assert column.tolist() == [workload.draw(workload.salt(4999, 3_000_000), seat) for seat in seats.tolist()]
     assert len(set(column.tolist())) == len(seats)
+
+
+def test_jobs_of_one_kind_close_for_good():
+    loaded = scenario.load(SCENARIOS / "one-busy-job.toml")
+    plan = Plan(replace(loaded, events=[scenario.CloseJobs(at_s=20, fraction=0.8, kind=1)]))
+    closed = [job for job in plan.jobs if job.closes == 20]
+    assert len(closed) == 24 and {job.kind for job in closed} == {loaded.jobs[1]}
+    assert len(plan.jobs) == plan.founding_jobs
