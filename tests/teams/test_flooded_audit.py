@@ -55,3 +55,19 @@ def test_the_catalogs_log(format, counted):
 def test_a_reader_may_ask_for_all_that_the_groups_keep():
     call = ReadAudit(limit=2 * 2048 * GROUPS)
     assert decode(encode(call), type=ReadAudit) == call
+
+
+def test_a_full_log_makes_room_without_going_through_its_events(monkeypatch):
+    def looks(most):
+        monkeypatch.setattr(audit, "MOST_EVENTS", most)
+        log, looked, deed_of = audit.AuditLog([]), [], audit._deed
+        with monkeypatch.context() as patched:
+            for action in "created", "resumed":
+                for job in range(1, most + 1):
+                    log.record(Author("admin", 1.0), action, f"job-{job}", job=job)
+            patched.setattr(audit, "_deed", lambda event: looked.append(event) or deed_of(event))
+            for job in range(most + 1, most + 11):
+                log.record(Author("admin", 2.0), "resumed", f"job-{job}", job=job)
+        return len(looked)
+
+    assert looks(200) == looks(20)

@@ -1,6 +1,8 @@
 """Who changed what. Each group keeps its own log in its replicated state, written with the change itself."""
 
-from collections import Counter
+import itertools
+from collections import Counter, defaultdict
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -8,6 +10,8 @@ from msgspec.structs import replace
 
 MOST_EVENTS = 2048  # in one group's log, besides its totals
 SEVERAL = "(several)"  # the subject of a total
+
+_Key = tuple[str, str, str, int]  # an event's token, action, subject and job
 
 
 class Author(Struct, frozen=True, array_like=True):
@@ -39,10 +43,12 @@ class AuditLog:
     def __init__(self, events: list[AuditEvent]) -> None:
         self.keeps_totals = True  # before shard format 8 and catalog format 7, that team's oldest is dropped
         self._totals = {_deed(each): each for each in events if _is_total(each)}
-        named = [each for each in events if not _is_total(each)]
-        self._events = {(each.token, each.action, each.subject, each.job): each for each in named}
-        self._counts = Counter(each.team for each in named)
-        self._deeds = Counter(map(_deed, named))
+        self._events: dict[_Key, AuditEvent] = {}
+        self._counts = Counter[str]()  # by team
+        self._deeds: dict[_Deed, dict[_Key, int]] = defaultdict(dict)  # their events' ranks, the oldest first
+        self._ranks = itertools.count()
+        for event in itertools.filterfalse(_is_total, events):
+            self._add(event)
 
     @property
     def events(self) -> list[AuditEvent]:
@@ -54,23 +60,34 @@ class AuditLog:
         if author is None:
             return
         key = author.token, action, subject, job
-        if earlier := self._events.pop(key, None):
-            self._events[key] = replace(earlier, time=author.time, count=earlier.count + 1)
+        if key in self._events:
+            earlier = self._remove(key)
+            self._add(replace(earlier, time=author.time, count=earlier.count + 1))
             return
-        self._events[key] = AuditEvent(author.time, author.token, action, subject, team, job, 1, author.time)
-        self._counts[team] += 1
-        self._deeds[_deed(self._events[key])] += 1
+        self._add(AuditEvent(author.time, author.token, action, subject, team, job, 1, author.time))
         if len(self._events) > MOST_EVENTS:
             self._make_room()
 
+    def _add(self, event: AuditEvent) -> None:
+        key = event.token, event.action, event.subject, event.job
+        self._events[key] = event
+        self._counts[event.team] += 1
+        self._deeds[_deed(event)][key] = next(self._ranks)
+
+    def _remove(self, key: _Key) -> AuditEvent:
+        event = self._events.pop(key)
+        self._counts -= Counter([event.team])
+        del self._deeds[deed := _deed(event)][key]
+        if not self._deeds[deed]:
+            del self._deeds[deed]
+        return event
+
     def _make_room(self) -> None:
         most = max(self._counts.values())
-        deeds = {deed: count for deed, count in self._deeds.items() if self._counts[deed.team] == most}
-        least = max(deeds.values()) if self.keeps_totals else 1
-        oldest = next(key for key, each in self._events.items() if deeds.get(_deed(each), 0) >= least)
-        event = self._events.pop(oldest)
-        self._counts -= Counter([event.team])
-        self._deeds -= Counter([_deed(event)])
+        deeds = [ranks for deed, ranks in self._deeds.items() if self._counts[deed.team] == most]
+        least = max(map(len, deeds)) if self.keeps_totals else 1
+        firsts = (next(iter(ranks.items())) for ranks in deeds if len(ranks) >= least)
+        event = self._remove(min(firsts, key=itemgetter(1))[0])
         if self.keeps_totals:
             self._add_to_total(event)
 
