@@ -1,6 +1,7 @@
 """The binary ports. A node's token is trusted, so with one only frames that are no messages are sent."""
 
 import contextlib
+import os
 import socket
 import time
 from collections import Counter
@@ -26,6 +27,12 @@ from tests.worker.scripted import pack
 pytestmark = [pytest.mark.slow, pytest.mark.timed]
 
 BINARY_ODD = [*ODD, b"", b"\xc1", bytes(100), msgspec.msgpack.Ext(1, b"x")]
+PATIENT = """
+from tallyhouse.wire.transport import link
+link.GREET_S = 600
+from tallyhouse.gateway.presence import connections
+connections.HELLO_S = 600
+"""
 
 
 def connect(sock, victim, offset):
@@ -207,11 +214,16 @@ def test_a_crowd_of_slow_and_oversize_strangers_is_cut_off(victim):
                     pass
 
 
-@pytest.mark.timed(alone=True)  # a node must accept the whole crowd in the 3 s that one may take to greet
-def test_strangers_past_the_limit_push_out_the_oldest(victim):
+@pytest.fixture
+def patient_nodes(tmp_path, monkeypatch):
+    """Nodes that start after this never tire of waiting for a greeting, so only the limit cuts one off."""
+    (tmp_path / "sitecustomize.py").write_text(PATIENT)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+
+def test_strangers_past_the_limit_push_out_the_oldest(patient_nodes, victim):
     for offset in FRONT_PORT, WORKER_PORT, REPLICA_PORT + 1:
         with contextlib.ExitStack() as stack:
-            # All must be in before the oldest's time to greet is up, so nothing else is done meanwhile.
             crowd = [stack.enter_context(socket.socket()) for _ in range(limits.STRANGERS)]
             oldest = stack.enter_context(Peer(victim, offset))
             for number, stranger in enumerate(crowd, 1):
