@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -119,11 +120,17 @@ def test_handlers_that_hold_the_gil_count_once(cluster, client, isolate, held_s)
             assert ("process was blocked" in logged and "'h' (job 'job', round 1)" in logged) != isolate
 
 
+def exit_time(process):
+    process.wait()
+    return time.monotonic()
+
+
+@pytest.mark.parametrize("exit_s", [5, pytest.param(2, marks=pytest.mark.timed)])
 @pytest.mark.parametrize("pid_1", [False, True])
-def test_sigterm_drains(cluster, client, pid_1):
+def test_sigterm_drains(cluster, client, pid_1, exit_s):
     if pid_1 and not (shutil.which("unshare") and subprocess.run([*AS_PID_1, "true"]).returncode == 0):
         pytest.skip("needs PID namespaces")
-    # The first exit hook runs last. Only Python's own teardown follows, which can take a second more.
+    # The first exit hook runs last. Only Python's own teardown follows, which is slow on crowded cores.
     hook = "import atexit; atexit.register(lambda: print(time.monotonic()))\n"
     body = """
         @worker.handler("h")
@@ -138,6 +145,7 @@ def test_sigterm_drains(cluster, client, pid_1):
     options = {"options": "grace=2", "prefix": AS_PID_1 if pid_1 else (), "first": hook}
     profile = cluster.profile("worker")
     with (
+        ThreadPoolExecutor(2) as pool,
         script(profile, body.format(0.3), **options) as quick,
         script(profile, body.format(99), **options) as stuck,
     ):
@@ -147,13 +155,13 @@ def test_sigterm_drains(cluster, client, pid_1):
             assert process.stdout.readline() == f"{1 if pid_1 else process.pid}\n"
         workers = [psutil.Process(process.pid) for process in (quick, stuck)]
         workers = [worker.children()[0] for worker in workers] if pid_1 else workers
-        signalled = time.monotonic()
+        exits, signalled = pool.map(exit_time, (quick, stuck), timeout=10), time.monotonic()
         for worker in workers:
             worker.terminate()
         assert quick.stdout.readline() == stuck.stdout.readline() == "draining\n"
         time.sleep(0.1)
         second = job.submit(1)
-        assert (quick.wait(5), stuck.wait(5)) == (0, 0)
+        assert max(exits) - signalled < exit_s and (quick.returncode, stuck.returncode) == (0, 0)
         (counted, quick_end), (refused, stuck_end) = (each.stdout.readlines() for each in (quick, stuck))
         assert (counted, refused) == ("counted 1 None\n", "refused None cancelled\n")
         assert float(quick_end) - signalled < 2 and 1 <= float(stuck_end) - signalled < 2
