@@ -1,5 +1,7 @@
 """A queue does not all start just because its workers are out of reach for a moment."""
 
+from itertools import pairwise
+
 import pytest
 
 from tallyhouse.wire.calls import ChangeJob
@@ -120,6 +122,17 @@ def test_single_submits_seal_short_on_time_once_their_workers_have_gone_for_good
     bench, workers = busy_fleet(200)
     end(bench, workers, 3 + 6 + 0.5)
     assert [seal.status for seal in bench.seals] == ["complete"] + ["short"] * 199
+
+
+def test_such_submits_start_at_their_rate():
+    bench = Bench(fanout=1, deadline=8, rate=20)
+    workers = bench.hire("abc", work_s=0.3, slots=2)
+    bench.submit(250)
+    bench.run(0.5)
+    drain(bench, workers)
+    bench.run(8 + 250 / 20 - 1.5)
+    assert len(bench.seals) == 250
+    assert all(next_.started - one.started > 0.99 for one, next_ in pairwise(bench.seals[30::20]))
 
 
 @pytest.mark.parametrize("fields", [{}, {"version": "v1"}, {"panel": {"t": 1}}, {"rate": 500}])

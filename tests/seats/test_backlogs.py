@@ -163,6 +163,58 @@ def test_it_keeps_to_its_first_version_when_that_leaves(then):
     assert [(seal.status, seal.version) for seal in bench.seals[done:]] == [("complete", rest)] * (40 - done)
 
 
+@pytest.mark.parametrize("is_elected", [False, True])
+def test_it_keeps_to_its_first_version_when_the_jobs_earlier_grader_comes_back(is_elected):
+    bench = Bench(fanout=1, deadline=30)
+    [old] = bench.hire("a", work_s=0.1, version="old")
+    bench.submit()
+    bench.run(1)
+    old.hang_up()
+    bench.hire("a", work_s=4, version="new", slots=10)
+    bench.run(5)
+    bench.enqueue(30)
+    bench.run(1)
+    bench.hire("a", work_s=0.1, version="old", slots=10)
+    if is_elected:
+        bench.elect()
+    bench.run(20)
+    assert got(bench) == {("complete", "old"): 1, ("complete", "new"): 30}
+
+
+@pytest.mark.parametrize("is_elected", [False, True])
+def test_and_while_its_workers_pause_beside_those_of_a_version_that_has_graded_the_job(is_elected):
+    bench = Bench(fanout=1, deadline=60)
+    [slow] = bench.hire("a", work_s=6, version="slow", slots=16)
+    bench.run(1)
+    bench.enqueue(1, version="slow")
+    bench.enqueue(24)
+    bench.hire("aa", work_s=0.5, version="quick", slots=16)
+    bench.enqueue(1, version="quick")
+    slow.freeze()
+    if is_elected:
+        bench.elect()
+    bench.run(5)
+    slow.frozen = False
+    bench.run(25)
+    assert got(bench) == {("complete", "slow"): 25, ("complete", "quick"): 1}
+
+
+@pytest.mark.parametrize("has_input", [False, True])
+def test_another_versions_worker_uses_up_none_of_it_while_its_own_restart(has_input):
+    bench = Bench(fanout=1, deadline=8)
+    workers = bench.hire("abc", work_s=0.3, slots=2, version="v1")
+    [other] = bench.hire("a", work_s=0.3, version="v2")
+    for count, version in (125, "v1"), (has_input, "v2"), (125, "v1"):
+        bench.enqueue(count, version=version)
+    for worker in workers:
+        worker.hang_up()
+    bench.run(7)
+    bench.hire("abc", work_s=0.3, slots=2, version="v1")
+    bench.run(20)
+    assert len(other.tasks) == has_input
+    assert [seal.status for seal in bench.seals] == ["complete"] * (250 + has_input)
+
+
 def test_inputs_that_named_their_version_are_never_moved():
     bench = Bench(fanout=1)
     bench.hire("b", **V1 | {"version": "v2"})

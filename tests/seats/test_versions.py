@@ -52,6 +52,26 @@ def test_a_round_is_dealt_to_a_worker_that_came_while_its_opening_was_logged():
     assert [(seal.status, seal.version) for seal in bench.seals] == [("complete", "v1")]
 
 
+@pytest.mark.parametrize("is_elected", [False, True])
+@pytest.mark.parametrize("settings", [{}, {"attempts": 1}, {"fanout": 2}], ids=str)
+def test_rounds_that_opened_with_no_worker_are_graded_in_time_by_slow_versions_that_come_together(
+    settings, is_elected
+):
+    bench = Bench(**{"fanout": 1, "deadline": 30} | settings)
+    bench.submit(30)
+    bench.run(1)
+    assert bench.shards[1].machine.jobs[1].opened == 30
+    bench.nodes["a"].freeze()
+    for version in "v1", "v2", "v3":
+        bench.hire("aa", work_s=8, version=version, slots=30)
+    bench.nodes["a"].recover()
+    bench.run(1)
+    if is_elected:
+        bench.elect()
+    bench.run(30)
+    assert [seal.status for seal in bench.seals] == ["complete"] * 30
+
+
 def test_late_work_of_a_draining_fleet_joins_the_next_round():
     bench = Bench(every=1, deadline=0.9, input=0)
     workers = bench.hire("abc", work_s=1.5, version="v1")
