@@ -16,7 +16,8 @@ def send_large(story, name):
 
 
 @pytest.mark.parametrize(
-    ("since_s", "stall_s", "is_kept"), [(0.05, 0.22, True), (0.05, 0.5, False), (2.5, 0.22, False)]
+    ("since_s", "stall_s", "is_kept"),
+    [(0.05, 0.22, True), (0.05, 0.33, True), (0.05, 0.5, False), (2.5, 0.22, False)],
 )
 def test_a_leader_may_stall_a_little_longer_just_after_a_large_entry(since_s, stall_s, is_kept):
     with story_of(0) as story:

@@ -11,7 +11,7 @@
 - Election after the leader's connection resets: Up to 34 ms, by rank, and 45 more if it is short of CPU or
   disk. Replicas that still hear the leader refuse.
 - A leader with over 20,000 rounds open: Gets 5 ms more for each further 1,000, up to 400 ms, unless its
-  connection resets. It gets 150 ms after an entry of 2 MiB.
+  connection resets. It gets 250 ms after an entry of 2 MiB.
 - A leader without a quorum steps down: 300 ms, or up to 700 ms while it is starved. 1.5 s more if it waits
   for a starved follower, and the others are gone.
 - A starved leader hands over: Once it has led for 5 s.

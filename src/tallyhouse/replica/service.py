@@ -205,7 +205,7 @@ class StoredShard(Shard):
         """An election would only add to an overload: every gateway and every reader would start afresh."""
         if self.leader and self.leader.overload.is_strained:
             return STRAIN_S
-        return self.burden_s()
+        return max(self.burden_s(), self._large_entries.wait_s)
 
     def burden_s(self) -> float:
         is_after_fault = self.leader is not None and self.leader.sessions.outlook.is_after_fault

@@ -19,6 +19,7 @@ MOST_BURDEN_S = (
 LARGE_ENTRY_BYTES = 2 * MIB  # applying one and sending the next can fill a follower's timeout,
 LARGE_ENTRY_S = 0.15  # so they are a burden too, though one that still lets a starved leader make way,
 LARGE_ENTRY_MEMORY_S = 2.0  # until the stalls that they caused have faded
+LARGE_ENTRY_WAIT_S = 0.25  # of followers, who hear nothing for two such steps: no socket takes an entry whole
 
 
 def burden_s(open_rounds: int, is_after_fault: bool = False) -> float:
@@ -29,14 +30,15 @@ def burden_s(open_rounds: int, is_after_fault: bool = False) -> float:
 
 class LargeEntries:
     def __init__(self) -> None:
-        self.burden_s = 0.0
+        self.burden_s = self.wait_s = 0.0
         self._last_at = -math.inf
 
     def note(self, entry: bytes | None, now: float) -> None:
         """Call it for each that is applied, and at each chance to propose one."""
         if entry and len(entry) >= LARGE_ENTRY_BYTES:
             self._last_at = now
-        self.burden_s = LARGE_ENTRY_S if now - self._last_at < LARGE_ENTRY_MEMORY_S else 0.0
+        is_recent = now - self._last_at < LARGE_ENTRY_MEMORY_S
+        self.burden_s, self.wait_s = (LARGE_ENTRY_S, LARGE_ENTRY_WAIT_S) if is_recent else (0.0, 0.0)
 
 
 class Starvation:
