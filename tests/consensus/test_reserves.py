@@ -12,8 +12,10 @@ GROUPS = pytest.mark.parametrize("nodes", ["abc", "abcde"])
 SEEDS = pytest.mark.parametrize("seed", range(5))
 
 
-def paced(nodes, seed):
-    group = Group(nodes, seed, tuning=Tuning()).start().settle()
+def paced(nodes, seed, compares=False):
+    group = Group(nodes, seed, tuning=Tuning())
+    group.compares = compares
+    group.start().settle()
     group.run(3 + seed * 0.027)
     group.until(lambda: len(reserves(group)) == len(nodes) // 2)
     return group
@@ -63,6 +65,33 @@ def test_reserves_take_the_place_of_a_slow_or_lost_replica_within_milliseconds(n
         (group.leader if fault == "own disk" else needed).sync_s = 0.1
     assert longest_gap_s(group, 3) < group.period_s + 0.01
     assert longest_gap_s(group, 20) < group.period_s + 0.004
+
+
+def leaders_gaps_s(group, entries):
+    service = group.leader.service
+    return [group.until(lambda n=service.count: service.count > n) for _ in range(entries)]
+
+
+@GROUPS
+@SEEDS
+def test_a_follower_that_syncs_at_once_but_has_its_log_to_replay_holds_up_no_entry(nodes, seed):
+    group = paced(nodes, seed, compares=True)
+    [back, *_] = reserves(group)
+    back.kill()
+    group.run(0.5)
+    back.start()
+    back.sync_s, back.member._machine.apply = 0.0001, lambda now: None
+    assert max(leaders_gaps_s(group, 100)) < group.period_s + 0.01
+    assert back.member._log.last == group.leader.member._log.last
+
+
+@GROUPS
+@SEEDS
+def test_reserves_give_their_digests_within_milliseconds_if_another_is_slow_to_apply(nodes, seed):
+    group = paced(nodes, seed, compares=True)
+    needed = next(each for each in group.up if each is not group.leader and each not in reserves(group))
+    needed.member._machine.apply = lambda now: None
+    assert max(leaders_gaps_s(group, 10)) < group.period_s + 0.01
 
 
 @GROUPS

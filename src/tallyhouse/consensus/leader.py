@@ -193,6 +193,7 @@ class Leader:
         is_own = machine.applied < self._proposed <= self._log.commit
         if not (is_own and self.witnesses.await_entry(self._proposed, voters, quorum, now)):
             machine.apply(now)
+            self._reserves.applied(now)
             if machine.applied >= self._first:
                 self.witnesses.compare(voters, quorum, now)
 
@@ -246,7 +247,7 @@ class Leader:
             if index > log.commit and index >= self._first:  # copies never commit an earlier term's entry
                 log.commit = int(index)
                 voters, is_own = self._voters(), log.synced >= index
-                self._reserves.committed(voters, self.membership.quorum - is_own, now)
+                self._reserves.committed(log.commit, voters, self.membership.quorum - is_own, now)
                 trip_s, sync_s = 0.0, self._latency.slowest_sync_s * is_own
                 for peer in voters:
                     if peer.match >= index:

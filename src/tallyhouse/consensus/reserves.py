@@ -5,6 +5,8 @@ So while entries come at a steady pace, the followers that the last commit did w
 is still sent every entry at once, and so is as fit to be elected as any. But it syncs several together.
 
 An entry that is slow to commit **calls up** the reserves, and whichever are quickest take the others' places.
+So does one whose digests are slow to come. A follower with a log to replay has none to give, however quickly
+it syncs, and takes no other's place.
 
 A reserve that is behind catches up at a few times the log's own pace, midway between entries. In one burst,
 it would hold up the leader's loop and its disk.
@@ -16,7 +18,9 @@ from tallyhouse.consensus.replication import Peer
 from tallyhouse.consensus.tuning import Tuning
 
 SLOW_TIMES = 1.5  # as long as a commit usually takes
-WEIGHT = 0.1  # of each commit, in that usual time
+DIGEST_TIMES = 3  # as long as its digests usually take after that. A reserve has several entries to apply.
+DIGEST_S = 0.004  # more
+WEIGHT = 0.1  # of each commit, in those usual times
 CATCH_UP_TIMES = 3  # an entry's bytes, that a reserve may be sent with it, besides a chunk's
 
 
@@ -26,6 +30,7 @@ class Reserves:
         self._tuning = tuning
         self._spare: list[Peer] = []
         self._usual_s, self._is_paced = 0.0, False
+        self._digests_s, self._is_applied = 0.0, True
         self._proposed_at = self._committed_at = -math.inf
 
     def proposed(self, index: int, size_bytes: int, now: float) -> None:
@@ -41,18 +46,27 @@ class Reserves:
         if self._is_paced and self._spare:
             self.call_at = now + SLOW_TIMES * self._usual_s + tuning.call_up_s
 
-    def committed(self, voters: list[Peer], needed: int, now: float) -> None:
+    def committed(self, index: int, voters: list[Peer], needed: int, now: float) -> None:
         """It took so many of these followers."""
         if self._proposed_at >= self._committed_at > -math.inf:
             self._usual_s += WEIGHT * (min(now - self._proposed_at, self._tuning.beat_s) - self._usual_s)
         for peer in self._spare:
             peer.is_reserve = False
-        voters.sort(key=lambda peer: (-peer.match, peer.heard_at))
+        near = index - self._tuning.apply_entries
+        voters.sort(key=lambda peer: (peer.applied < near, -peer.match, peer.heard_at))
         for peer in voters[:needed]:
             peer.rationed_until = -math.inf
-        self.call_at, self._committed_at, self._spare = math.inf, now, voters[needed:]
+        self._committed_at, self._spare, self._is_applied = now, voters[needed:], False
         for peer in self._spare:
             peer.is_reserve = self._is_paced
+        has_reserves = self._is_paced and self._spare
+        self.call_at = now + DIGEST_TIMES * self._digests_s + DIGEST_S if has_reserves else math.inf
+
+    def applied(self, now: float) -> None:
+        """The leader has the digests that it waited for, if any."""
+        if not self._is_applied:
+            self._digests_s += WEIGHT * (min(now - self._committed_at, self._tuning.beat_s) - self._digests_s)
+            self.call_at, self._is_applied = math.inf, True
 
     def call_up(self) -> None:
         for peer in self._spare:
