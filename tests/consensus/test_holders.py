@@ -71,3 +71,25 @@ def test_only_a_quorum_of_seats_commits_an_entry_of_the_term(seats, unanimous, h
     for node, (identity, index) in held.items():
         holders.hear(node, Holds(2, identity, index))
     assert holders.committed("b", IDENTITIES["b"], match) == commit
+
+
+@pytest.mark.parametrize("nodes", ["abc", "abcde"])
+def test_a_leader_shows_each_large_entry_between_its_commit_and_its_applying(nodes):
+    group = Group(nodes, tuning=Tuning(large_bytes=0))
+    group.compares = True
+    leader, shown = group.start().settle().leader, {}
+    for each in group.up:
+        each.sync_s = (
+            0.0005 if each is leader else 0.003
+        )  # so its `Holds` comes first
+
+    def note():
+        if entry := leader.member.unapplied:
+            assert entry == leader.service.in_flight
+            assert leader.member._log.commit == leader.member._log.last
+            shown.setdefault(entry, leader.member._leader.witnesses.is_awaited)
+
+    group.run(0.5)
+    leader.after_step, count = note, leader.service.count
+    group.until(lambda: leader.service.count == count + 50)
+    assert len(shown) >= 49 and sum(shown.values()) > 25  # mostly before any follower has applied it

@@ -17,6 +17,7 @@ SMALL = Tuning(
     chunk_bytes=100,
     memory_bytes=500,
     apply_entries=4,
+    large_bytes=0,
     snapshot_entries=60,
 )
 PADDING = bytes(600)  # makes a snapshot several chunks long

@@ -9,6 +9,7 @@ from tallyhouse.consensus.log import Log
 from tallyhouse.consensus.machine import Machine
 from tallyhouse.consensus.messages import Append, Appended, Chunk, ChunkReceived, Holds, Position
 from tallyhouse.consensus.transfer import Incoming
+from tallyhouse.consensus.tuning import Tuning
 from tallyhouse.consensus.witnesses import Audit
 
 
@@ -18,7 +19,14 @@ class HistoryConflictError(Exception):
 
 class Follower:
     def __init__(
-        self, leader: str, term: int, log: Log, machine: Machine, audit: Audit, unfinished: Incoming | None
+        self,
+        leader: str,
+        term: int,
+        log: Log,
+        machine: Machine,
+        audit: Audit,
+        unfinished: Incoming | None,
+        tuning: Tuning,
     ) -> None:
         self.leader = leader
         self.heard_at = self.overdue_at = -math.inf
@@ -26,6 +34,7 @@ class Follower:
         self.slack_s = self.starved_s = 0.0  # as the leader last gave them
         self.diverged = False
         self.owes_digest = False  # see witnesses.py
+        self.replies_first = False  # in this step, so that its leader learns of a commit before it applies
         self.may_wait = False  # to sync: see reserves.py
         self.incoming: Incoming | None = None
         self.unfinished = unfinished  # the latest transfer of any term, while a snapshot may be needed
@@ -33,7 +42,7 @@ class Follower:
         self._tell: tuple[str, ...] = ()
         self._term = term
         self._log = log
-        self._machine, self._audit = machine, audit
+        self._machine, self._audit, self._tuning = machine, audit, tuning
         self._agreed: tuple[int, int] | None = None  # an index, and a majority's digest there
         self._verified = 0  # the log is known to be the leader's up to here
         self._reported = 0
@@ -67,7 +76,7 @@ class Follower:
         self._reply_due |= not message.entries  # entries are answered when they are synced
         if self.diverged:
             return
-        self.owes_digest = message.wants_digest
+        self.owes_digest = message.wants_digest or self.replies_first
         if message.wants_audit and not self._machine.backlog:
             self._audit.ask()
         if message.agreed is not None:
@@ -90,12 +99,16 @@ class Follower:
 
     def witness(self, me: str, identity: int, now: float) -> bool:
         """Applies what the leader waits to hear of, and heeds the majority. Returns whether it did either."""
-        log = self._log
+        log, self.replies_first = self._log, False
         if (
             self._match > log.commit
             and (commit := self.holders.committed(me, identity, self._match)) > log.commit
         ):
             log.commit, self.owes_digest = commit, True
+            size_bytes = log.size_bytes(self._machine.applied, commit)
+            if self._reported < commit and size_bytes >= self._tuning.large_bytes:
+                self.replies_first = True
+                return False
         machine, has_applied = self._machine, self.owes_digest and self._machine.backlog > 0
         if has_applied:
             machine.apply(now)

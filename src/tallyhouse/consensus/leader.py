@@ -66,6 +66,8 @@ class Leader:
         self._excused_until: float | None = None
         self._review_at = self._stirred_at = now
         self._proposed = 0
+        self._large: bytes | None = None  # that entry, if it is large and is made from a confirmed state
+        self._shown = 0  # the last of those that has had a step between its commit and its applying
         self._told = 0  # the last entry that it has said it holds
         self._commits: deque[tuple[float, int]] = deque(maxlen=REVIEWS_KEPT)  # when, and the commit then
         self._has_served = False
@@ -89,6 +91,10 @@ class Leader:
     def needs_new_term(self) -> bool:
         """Whether it could serve again after a dispute. A service leads only once in a term."""
         return self._has_served and not self.serving and self._may_start
+
+    @property
+    def unapplied(self) -> bytes | None:
+        return self._large if self.serving and self._machine.applied < self._shown else None
 
     @property
     def _may_start(self) -> bool:
@@ -162,6 +168,8 @@ class Leader:
         if not is_new and self._may_propose() and (data := self._machine.service.propose(now)) is not None:
             self._log.append(Entry(self._term, data))
             self._proposed = self._log.last
+            is_large = len(data) >= self._tuning.large_bytes and self._machine.is_confirmed
+            self._large = data if is_large else None
             self._reserves.proposed(
                 self._proposed, self._log.size_bytes(self._proposed - 1, self._proposed), now
             )
@@ -191,7 +199,10 @@ class Leader:
     def _apply(self, now: float) -> None:
         machine, voters, quorum = self._machine, self._voters(), self.membership.quorum
         is_own = machine.applied < self._proposed <= self._log.commit
-        if not (is_own and self.witnesses.await_entry(self._proposed, voters, quorum, now)):
+        is_awaited = is_own and self.witnesses.await_entry(self._proposed, voters, quorum, now)
+        if is_own and self._large and self._shown < self._proposed:
+            self._shown = self._proposed
+        elif not is_awaited:
             machine.apply(now)
             self._reserves.applied(now)
             if machine.applied >= self._first:

@@ -50,6 +50,11 @@ class Machine:
     def digest(self) -> int | None:
         return self.service.digest() if self.is_witness and not self.corrupt_at else None
 
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether a quorum has been seen to share its state."""
+        return self.agreed is not None and self.digest() == self.agreed
+
     def uncompared(self) -> int:
         """`fed_index`, if the state there has yet to be compared with a quorum's. Otherwise 0."""
         return 0 if self.digest() in (None, self.agreed) else self.fed_index

@@ -320,6 +320,11 @@ class Member:
         return self._leader.contact_at if self._leader else -math.inf
 
     @property
+    def unapplied(self) -> bytes | None:
+        """While it leads: its own large entry that has committed, if the state before it was confirmed."""
+        return self._leader.unapplied if self._leader else None
+
+    @property
     def slack_s(self) -> float:
         """More than 0 while the group rests."""
         if self._leader:
@@ -398,7 +403,7 @@ class Member:
 
     def _from_leader(self, node: str, message: Append | Chunk | TakeOver, now: float) -> None:
         follower = self._follower = self._follower or Follower(
-            node, message.term, self._log, self._machine, self._audit, self._unfinished
+            node, message.term, self._log, self._machine, self._audit, self._unfinished, self._tuning
         )
         follower.heard_at, follower.overdue_at = now, now + self._tuning.overdue_s
         self._election.postpone(node, now, message.slack_s if isinstance(message, Append) else 0.0)
@@ -458,6 +463,8 @@ class Member:
     def _apply_due(self, now: float, sent: bool = False) -> bool:
         """A follower acknowledges first, and applies a few entries at a time, which keeps its caches warm."""
         backlog, log, tuning = self._machine.backlog, self._log, self._tuning
+        if self._follower and self._follower.replies_first:
+            return sent
         is_asked = self._follower is not None and self._follower.owes_digest
         if is_asked or not 0 < backlog < tuning.apply_entries or not self._hears_leader(now):
             return backlog > 0

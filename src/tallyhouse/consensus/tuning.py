@@ -63,6 +63,7 @@ class Tuning:
     memory_bytes: int = 8 * MIB  # of applied entries; older ones are read back from disk
     apply_entries: int = 16  # in one step, so that a backlog does not hold up replies
     apply_bytes: int = 4 * MIB  # likewise
+    large_bytes: int = 8 << 10  # from which an entry's commit is made known before it is applied
     apply_gap_s: float = 0.14  # on a follower, while it hears its leader
     reserve_s: float = 0.14  # for which a reserve may leave entries unsynced: see reserves.py,
     reserve_entries: int = 12  # unless they are this many, or fill a batch

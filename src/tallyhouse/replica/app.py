@@ -63,6 +63,9 @@ class App:
 
     def notice(self, link: Link, message: Any) -> None: ...
 
+    async def caught_up(self) -> None:
+        """Returns once its state has all that any caller has been told."""
+
     async def answer(self, link: Link, call: Any) -> Any:
         raise NotImplementedError
 

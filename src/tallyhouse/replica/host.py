@@ -17,7 +17,7 @@ from typing import Protocol, runtime_checkable
 
 from tallyhouse.consensus.disk import Job, Read, Result, Stored, Write
 from tallyhouse.consensus.member import Member
-from tallyhouse.consensus.messages import Message, Order
+from tallyhouse.consensus.messages import Append, Message, Order
 from tallyhouse.consensus.service import MemberStatus, Service
 from tallyhouse.storage._append import Appender
 from tallyhouse.storage.folder import DiskFolder, MemoryFolder
@@ -194,6 +194,11 @@ class Host:
         return self._member.confirmed_at
 
     @property
+    def unapplied(self) -> bytes | None:
+        """While it leads: its own large entry that has committed, if the state before it was confirmed."""
+        return self._member.unapplied
+
+    @property
     def slack_s(self) -> float:
         """More than 0 while the group rests."""
         return self._member.slack_s
@@ -219,8 +224,12 @@ class Host:
     def _step(self) -> None:
         self._step_is_due = False
         output = self._member.step(time.monotonic())
+        for_reserves = []  # for whom no commit waits
         for node, message in output.sends:
-            self._send(node, message)
+            if isinstance(message, Append) and message.may_wait:
+                for_reserves.append((node, message))
+            else:
+                self._send(node, message)
         for job in output.jobs:
             if isinstance(job, (Write, Read)):
                 self._log_line.append(job)
@@ -228,6 +237,8 @@ class Host:
                     self._begin(job)
             else:
                 self._snapshot_jobs.put(job)
+        for node, message in for_reserves:
+            self._send(node, message)
         if not output.is_routine:
             self._after_step()
         self._set_timer(self._member.wake_at)

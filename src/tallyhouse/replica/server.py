@@ -194,6 +194,7 @@ class Server(Handler):
         if isinstance(call, PassLead):
             self.host.pass_lead(call.heir, monotonic())
             return None
+        await self.app.caught_up()
         member = self.host.status()
         status = ReplicaStatus(group=self.group, member=member, alarm=member.alarm or self._epochs.alarm)
         status.syncs = self.host.latency.all_syncs

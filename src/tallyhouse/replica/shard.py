@@ -247,7 +247,8 @@ class ShardApp(App):
     def flush(self) -> None:
         shard = self.service
         self._follow_term()
-        if self._reads.sealed(shard.seals) and shard.leader:
+        has_woken = self._reads.sealed(shard.seals) | self._reads.ahead.follow(self.replica.host.unapplied)
+        if has_woken and shard.leader:
             asyncio.get_running_loop().call_soon(self._routes.follow_readers)
         elif shard.leader:
             self._routes.send_updates()
@@ -267,6 +268,9 @@ class ShardApp(App):
     def go_on_without(self, gone: list[str]) -> None:
         self.archive.healer.go_on_without(gone)
 
+    async def caught_up(self) -> None:
+        await self._reads.ahead.caught_up()
+
     async def answer_for(self, team: str, link: Link, call: JobCall) -> Any:
         if not isinstance(call, CreateJob):  # which only a front makes
             job = self.service.machine.jobs.get(call.job) or await self._reads.job(call.job)
@@ -280,6 +284,7 @@ class ShardApp(App):
         with self.service.while_sound():
             if isinstance(call, HistoryCall | ExportHistory | ReadLineage | AbandonGaps):  # need no leader
                 return await self._answer(call)
+            await self._reads.ahead.caught_up()
             return await self._confirmer.once_compared(self._objects.around(call, self._answer))
 
     async def _answer(self, call: Any) -> Any:

@@ -55,6 +55,7 @@ class Shard:
         self.stalls = StallLog()
         self._cluster, self._surroundings, self._rng = cluster, surroundings, rng
         self._gateways: dict[Name, None] = {}
+        self._decoded: tuple[bytes, Entry] | None = None
 
     def attach(self, name: Name, now: float) -> None:
         self._gateways[name] = None
@@ -77,9 +78,15 @@ class Shard:
         before = self.leader.wake_at
         return self.leader.report(name, report, self.clock.read(now)) or self.leader.wake_at < before
 
+    def decoded(self, entry: bytes) -> Entry:
+        """It is kept for `apply`."""
+        if self._decoded is None or self._decoded[0] is not entry:
+            self._decoded = entry, decode_entry(entry)
+        return self._decoded[1]
+
     def apply(self, entry: bytes, now: float) -> None:
         """The leader too applies the logged bytes, and none of the objects that it made them from."""
-        decoded = decode_entry(entry)
+        decoded, self._decoded = self.decoded(entry), None
         is_leaders = not self._lacks_format
         self.clock.at_least(decoded.clock, now)
         try:

@@ -55,6 +55,7 @@ class World:
             chunk_bytes=1 << 18 if self.workload.value_bytes else random.choice([300, 1 << 18]),
             memory_bytes=random.choice([500, 1 << 23]),
             rest_after_s=0.05 if seed % 2 else Tuning.rest_after_s,  # few seeds are ever idle for that long
+            large_bytes=0 if seed % 4 < 2 else Tuning.large_bytes,  # and few have such entries
         )
         self.hand_back_s = random.choice([0.5, 5.0])
         self.network = Network(self.clock, self.stream("network"), self.delay_s)

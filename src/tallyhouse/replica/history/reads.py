@@ -18,6 +18,7 @@ from tallyhouse import limits
 from tallyhouse.errors import Conflict, Expired, Invalid, NotFound, NotLeader
 from tallyhouse.model.seal import Detail, SealRecord
 from tallyhouse.model.witness import Witness
+from tallyhouse.replica.history.ahead import Ahead
 from tallyhouse.replica.history.archive import Archive
 from tallyhouse.replica.history.confirming import Confirmer
 from tallyhouse.replica.history.recent import RecentSeals
@@ -34,11 +35,14 @@ PAGE_BYTES = 2 * limits.MIB
 PAGE_NAMES = 20_000
 RECALL_ROUNDS = 48  # in one read, since each read waits for a turn of a loop that may be overloaded
 
+Woken = list[SealRecord] | Seals  # the seals that woke a reader, or its whole reply
+
 
 class Reads:
     def __init__(self, shard: Shard, archive: Archive, recent: RecentSeals, confirmer: Confirmer) -> None:
         self._shard, self._archive, self._recent, self._confirmer = shard, archive, recent, confirmer
-        self._waiting: dict[int, set[asyncio.Future[list[SealRecord]]]] = {}
+        self.ahead = Ahead(shard, self._give_ahead)
+        self._waiting: dict[int, dict[asyncio.Future[Woken], ReadSeals]] = {}
         self._counts: dict[int, tuple[int, int]] = {}  # of those jobs, as their waits began
         self._trace: int | None = None  # the machine's, when those were last compared
         # By epoch and job: how many were short, and the latest of them.
@@ -54,6 +58,18 @@ class Reads:
         if self._counts:
             self._wake_changed()
         return len(self._waiting) < waiting
+
+    def _give_ahead(self, seal: SealRecord) -> bool:
+        """To those who wait for just that round, which is its job's next. Returns whether there were any."""
+        readers = [
+            future
+            for future, call in self._waiting.get(seal.job_id, {}).items()
+            if call.after + 1 == seal.round and not (call.skip or future.done())
+            if call.until is None or call.until >= seal.round
+        ]
+        for future in readers:
+            future.set_result(Seals([seal], False))
+        return bool(readers)
 
     def _wake_changed(self) -> None:
         """Only an entry changes a job's counts, and most steps apply none."""
@@ -109,11 +125,17 @@ class Reads:
             raise Invalid("after and wait may not be negative, and limit must be at least 1")
         if call.ordered and call.skip:
             raise Invalid("a read in order can skip no round")
-        arrived, seals = monotonic(), []
+        arrived = monotonic()
+        seals: Woken = []
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(min(call.wait, limits.WAIT_S)):
-                while call.wait and self._is_to_come(call):
-                    seals = await self._next(call.job)
+                while call.wait and isinstance(seals, list) and self._is_to_come(call):
+                    seals = await self._next(call)
+        if isinstance(seals, Seals):
+            await self._confirmer.leads(arrived)
+            return seals
+        if call.wait and self._is_to_come(call):  # a front takes "none yet" to hold at the end of the wait
+            await self.ahead.caught_up()
         known = self._shard.machine.jobs.get(call.job)
         first = ready_rounds(known, call, 1) if known else []
         since = None if self._is_to_come(call) else arrived
@@ -274,17 +296,17 @@ class Reads:
         _check_settled(job, call.round)
         return job
 
-    async def _next(self, job_id: int) -> list[SealRecord]:
+    async def _next(self, call: ReadSeals) -> Woken:
         if not self._shard.leader:
             raise NotLeader("only the leader knows of the next seal")
-        future: asyncio.Future[list[SealRecord]] = asyncio.get_running_loop().create_future()
-        waiting = self._waiting.setdefault(job_id, set())
-        waiting.add(future)
+        future: asyncio.Future[Woken] = asyncio.get_running_loop().create_future()
+        waiting = self._waiting.setdefault(job_id := call.job, {})
+        waiting[future] = call
         self._counts.setdefault(job_id, self._counts_of(job_id))
         try:
             return await future
         finally:
-            waiting.discard(future)
+            del waiting[future]
             if not waiting and self._waiting.get(job_id) is waiting:
                 del self._waiting[job_id]
 
