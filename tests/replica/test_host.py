@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import math
 import shutil
+import threading
 import time
 
 import msgspec
 import pytest
 
+from tallyhouse.consensus.disk import Read
 from tallyhouse.consensus.messages import Message, Order
 from tallyhouse.replica.host import Host
 
@@ -197,6 +199,23 @@ def test_a_folder_serves_one_host_at_a_time(tmp_path):
             with pytest.raises(OSError, match="in use"):
                 Host(tmp_path / "a", tmp_path / "marks", "test", 0, "a", ["a"], Notes(), print, print)
             await group.commit(b"one")
+
+    asyncio.run(main())
+
+
+def test_no_write_waits_behind_a_read_of_the_log(tmp_path):
+    async def main():
+        async with Group(tmp_path, ["a"]) as group:
+            host, may_end, found = group.hosts["a"], threading.Event(), []
+            await group.commit(b"one")
+            last, read = host.status().commit, host._store._log.read
+            host._store._log.read = lambda *span: may_end.wait() and found.extend(read(*span))
+            host._member._output.jobs.append(Read(last, last))
+            host.poke()
+            await group.commit(b"two")
+            may_end.set()
+            await group.until(lambda: found)
+            assert [entry.data for entry in found] == [b"one"]
 
     asyncio.run(main())
 

@@ -1,6 +1,7 @@
 """What a member asks of its disk, and what it is given at the start.
 
-Write and Read run in order on one thread. Save, Load, Rebuild and Scrub run in order on another.
+One Write runs at a time. Reads run in order on a thread of their own, so that no commit waits behind one.
+Save, Load, Rebuild and Scrub run in order on another.
 """
 
 from collections.abc import Callable

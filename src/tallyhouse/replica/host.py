@@ -8,7 +8,6 @@ import math
 import os
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from queue import SimpleQueue
@@ -79,10 +78,11 @@ class Host:
         self.uncompared = self._member.uncompared
         self.latency = self._member.latency
         # The member has at most one job of each kind in flight, which bounds these queues.
-        self._log_line: deque[Write | Read] = deque()  # the first is with the appender, or in `_log_jobs`
+        self._write: Write | None = None  # with the appender, or in `_log_jobs`
         self._appender = Appender()
         self._added_sync_s = float(os.environ.get(ADDED_SYNC_VARIABLE, 0)) / 1000
         self._log_jobs: SimpleQueue[Job | None] = SimpleQueue()
+        self._read_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._snapshot_jobs: SimpleQueue[Job | None] = SimpleQueue()
         self._ended: asyncio.Future[None] | None = None
         self._step_is_due = False
@@ -93,7 +93,7 @@ class Host:
         """Raises whatever the member or the service raises, since their state is then unknown."""
         self._loop = asyncio.get_running_loop()
         self._ended = self._loop.create_future()
-        queues = (self._log_jobs, self._snapshot_jobs)
+        queues = (self._log_jobs, self._read_jobs, self._snapshot_jobs)
         threads = [threading.Thread(target=self._work, args=(jobs,), daemon=True) for jobs in queues]
         threads.append(threading.Thread(target=self._appender.serve, daemon=True))
         for thread in threads:
@@ -231,12 +231,10 @@ class Host:
             else:
                 self._send(node, message)
         for job in output.jobs:
-            if isinstance(job, (Write, Read)):
-                self._log_line.append(job)
-                if len(self._log_line) == 1:
-                    self._begin(job)
+            if isinstance(job, Write):
+                self._begin(job)
             else:
-                self._snapshot_jobs.put(job)
+                (self._read_jobs if isinstance(job, Read) else self._snapshot_jobs).put(job)
         for node, message in for_reserves:
             self._send(node, message)
         if not output.is_routine:
@@ -258,29 +256,29 @@ class Host:
         self._timer, self._timer_at = None, math.inf
         self._step()
 
-    def _begin(self, job: Write | Read) -> None:
-        if self._added_sync_s and isinstance(job, Write):
+    def _begin(self, job: Write) -> None:
+        self._write = job
+        if self._added_sync_s:
             self._loop.call_later(self._added_sync_s, self._guard, self._dispatch, job)
         else:
             self._dispatch(job)
 
-    def _dispatch(self, job: Write | Read) -> None:
-        if self._token or isinstance(job, Read) or not self._store.begin(job, self._appender):
+    def _dispatch(self, job: Write) -> None:
+        if self._token or not self._store.begin(job, self._appender):
             self._log_jobs.put(job)
 
     def _appended(self) -> None:
+        assert self._write
         if self._store.finish(self._appender):
-            self._finish(self._log_line[0], None)
+            self._finish(self._write, None)
         else:
-            self._log_jobs.put(self._log_line[0])
+            self._log_jobs.put(self._write)
 
     def _finish(self, job: Job, result: Result | Exception) -> None:
         if isinstance(result, Exception) and not isinstance(result, OSError):
             raise result
-        if self._log_line and job is self._log_line[0]:
-            self._log_line.popleft()
-            if self._log_line:
-                self._begin(self._log_line[0])
+        if job is self._write:
+            self._write = None
         self._member.finished(job, result, time.monotonic())
         if not self._member.is_waiting:
             self._step()

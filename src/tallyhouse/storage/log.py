@@ -163,18 +163,22 @@ class LogFiles:
         self._cut(write.cut)
 
     def read(self, first: int, last: int) -> list[Entry]:
-        """It reads each segment once: after any read it waits for the interpreter, and holds up writes."""
+        """Of committed entries. Safe to call from any thread, since a write can replace none of them.
+
+        It reads each segment once, as after any read it waits for the interpreter.
+        """
         entries: list[Entry] = []
-        start = bisect_left(self._places, (first,)) - 1
-        wanted = self._places[max(start, 0) : bisect_left(self._places, (last,))]
+        known = self._places[:]
+        start = bisect_left(known, (first,)) - 1
+        wanted = known[max(start, 0) : bisect_left(known, (last,))]
         for segment, (*places,) in groupby(wanted, attrgetter("segment")):
             offset = places[0].offset
             data = self._folder.read(segment, offset, places[-1].offset + places[-1].size - offset)
             for place in places:
                 if not (record := self._format.parse(data, place.offset - offset)):
                     raise DamageError(f"{segment} fails its checksum")
-                entries[place.prev_index - self._places[start].prev_index :] = _decode(record.body).entries
-        skip = first - 1 - self._places[start].prev_index if entries else 0
+                entries[place.prev_index - known[start].prev_index :] = _decode(record.body).entries
+        skip = first - 1 - known[start].prev_index if entries else 0
         entries = entries[skip : skip + last + 1 - first]
         if start < 0 or len(entries) != last + 1 - first:
             raise DamageError(f"the log no longer holds entry {first}")
