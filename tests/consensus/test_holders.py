@@ -79,9 +79,7 @@ def test_a_leader_shows_each_large_entry_between_its_commit_and_its_applying(nod
     group.compares = True
     leader, shown = group.start().settle().leader, {}
     for each in group.up:
-        each.sync_s = (
-            0.0005 if each is leader else 0.003
-        )  # so its `Holds` comes first
+        each.sync_s = 0.0005 if each is leader else 0.003  # so its `Holds` comes first
 
     def note():
         if entry := leader.member.unapplied:

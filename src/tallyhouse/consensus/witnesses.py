@@ -2,7 +2,8 @@
 
 Once such an entry has committed it is too late, since only the state that it was made from can apply it. So
 the followers apply each entry first, and give their digests. The leader then applies it and compares,
-in one step. holders.py is how they know in time that it has committed.
+in one step. holders.py is how they know in time that it has committed. A large entry is first shown to the
+leader's owner, for one step at least, since its bytes can no longer change: see `Member.unapplied`.
 
 - If a quorum has the leader's digest, it goes on, and any replica with another is corrupt.
 - If not, and a follower differs, the state is **disputed**. The leader stops serving in that same step.
