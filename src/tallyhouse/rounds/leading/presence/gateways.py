@@ -14,7 +14,18 @@ from msgspec.structs import replace
 from tallyhouse import limits
 from tallyhouse.model.job import ANY_VERSION, Need
 from tallyhouse.timers import LONGEST_GRACE_S
-from tallyhouse.wire.mesh import ANYONE, LEAD_BEAT_S, RESULT, Load, Report, Supply, Update, job_of
+from tallyhouse.wire.mesh import (
+    ANYONE,
+    FLIGHT_REPORTS,
+    FLIGHT_ROWS,
+    LEAD_BEAT_S,
+    RESULT,
+    Load,
+    Report,
+    Supply,
+    Update,
+    job_of,
+)
 from tallyhouse.wire.needs import id_of, page_of
 
 Name = tuple[int, str]  # a gateway's index and node; in this order, neighbours are on different nodes
@@ -44,6 +55,9 @@ class Session:
     known_at: float  # it has told the leader all that it knew then
     slow_at: float = -math.inf  # when it last said that it is slow, and still serving its workers
     caught_up_at: float = 0.0  # no work was then waiting in it
+    in_flight: deque[int] = field(default_factory=deque)  # the results in each report that awaits outcomes
+    filled_from: float = -math.inf  # those first kept it from sending more then, since it had last caught up,
+    filled_at: float = -math.inf  # and last then
     distance_s: float = FARTHEST_S  # the least age of any report, which shedding work would not lessen
     worst_gap_s: float = 0.0  # of its recent silences, while it had reason to speak
     worst_lag_s: float = 0.0  # likewise, of the times by which it has been behind
@@ -282,6 +296,22 @@ class Session:
     def lag_s(self, clock: float) -> float:
         """Its age is taken here, so this includes the time for which reports waited for the leader."""
         return max(self.heard, clock - self.leeway_s) - self.caught_up_at - self.distance_s
+
+    def note_results(self, count: int, clock: float) -> None:
+        self.in_flight.append(count)
+        if len(self.in_flight) >= FLIGHT_REPORTS or sum(self.in_flight) >= FLIGHT_ROWS:
+            self.filled_from = clock if self.caught_up_at > self.filled_at else self.filled_from
+            self.filled_at = clock
+
+    def answer(self, outcomes: bytes) -> None:
+        self.next_update.outcomes.append(outcomes)
+        self.in_flight.popleft()
+
+    def held_up_s(self, clock: float) -> float:
+        """The part of its lag that is the leader's, for want of whose outcomes it can send no more."""
+        if self.caught_up_at > self.filled_at or not self.is_prompt:
+            return 0.0
+        return min(self.lag_s(clock), clock - self.filled_from)
 
     def forget_lag(self, elapsed_s: float) -> None:
         kept = 0.5 ** (elapsed_s / LAG_HALF_LIFE_S)

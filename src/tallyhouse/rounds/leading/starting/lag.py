@@ -1,9 +1,9 @@
 """Whether a shard is past its capacity, which is not known beforehand. overload.py acts on it.
 
 **Lag** is how long ago most gateways last had no work waiting, as the leader hears them, or how long jobs
-wait for their turn at the leader, or else how much longer than usual its entries take to commit or its
-packets to cross the network. Lag that is brief, or is a minority's, is no overload. Lag that lasts builds
-**pressure**.
+wait for their turn at the leader, or any gateway's results for room there, or else how much longer than usual
+its entries take to commit or its packets to cross the network. Lag that is brief, or is a minority's own, is
+no overload. Lag that lasts builds **pressure**.
 
 Only lag that shedding would cure counts. So a light entry's time on the way and on the disks is left out.
 And a skipped start spares its leader little until the round would have been answered. So where every deadline
