@@ -4,6 +4,7 @@ import random
 
 import pytest
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tallyhouse.errors import TallyhouseError, Unauthorized
 from tallyhouse.gateway.presence.hellos import read_hellos
@@ -27,9 +28,13 @@ def authorize(token):
 
 def read(payloads):
     try:
-        return read_hellos(payloads, authorize)
+        crowd = read_hellos(dict(enumerate(payloads)), authorize)
     except TallyhouseError as error:
         return type(error)
+    return [
+        replace(hello, name=name, identity=identity, zone=zone, busy=busy, held=held)
+        for _, hello, name, identity, zone, busy, held in zip(*crowd, strict=True)
+    ]
 
 
 def check(model, other):

@@ -55,6 +55,19 @@ def test_a_review_finds_each_change_once(case):
     assert _scans.review(table, size, 2.0, 3.0) == (set(), set(), set(), -np.inf, -np.inf)
 
 
+def test_a_review_dates_each_return_on_a_connection(case):
+    random, size, table, of = case
+    of.lease[:] = np.arange(size) + 1000 * random.integers(1, 3, size)
+    of.live_lease[:] = np.where(of.was_live, np.arange(size) + 1000, -1)
+    of.is_stirred[:] |= of.was_live & (of.lease != of.live_lease)
+    expected = of.heard_again_at[:] = random.choice([-np.inf, 1.0, np.inf], size)
+    were_live, are_live, *_ = _scans.review(table, size, 2.0, 3.0)
+    expected[np.isin(of.lease, list(were_live - are_live))] = np.inf
+    is_back = np.isin(of.lease, list(are_live - were_live))
+    expected[is_back] = np.minimum(expected[is_back], 3.0)
+    assert (of.heard_again_at == expected).all()
+
+
 def test_a_supply_is_tallied(case):
     random, size, table, of = case
     matches, unbenched = random.random((2, size)) < 0.9

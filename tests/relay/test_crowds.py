@@ -134,7 +134,7 @@ def test_one_bad_hello_in_a_crowd_costs_the_others_nothing(node):
     bad = Hello(protocol=PROTOCOL, token="", name="w", handlers=[("h", None)], identity=b"forged")
     node.unread[first] = joins([1, 2]) + frame(wire.JOIN, wire.SERIAL.pack(3) + encode(bad), 3) + joins([4])
     assert members(node) == [3, 0, 0, 0]
-    assert [hello.name for hello in node.gateway.roster.hellos.values()] == ["w1", "w2", "w4"]
+    assert [node.gateway.roster.names[each] for each in node.gateway.roster.hellos] == ["w1", "w2", "w4"]
 
 
 def test_waiting_crowds_are_greeted_before_the_sockets_are_read_within_the_same_budget(node):

@@ -58,7 +58,7 @@ class Intake:
         joins: Joins,
         tickets: Tickets,
         session: Callable[[int], ShardSession],
-        greet: Callable[[list[Greeting], float], None],
+        greet: Callable[[dict[int, bytes], float], None],
     ) -> None:
         self.room = Room()  # the owner reviews it from time to time
         self.answers: list[Column] = []  # RESULT rows; the owner takes them
@@ -175,17 +175,19 @@ class Intake:
             if others := self._greet_within_budget(switching, now):  # before the frames behind their JOINs
                 self._put_off |= {link: bytearray() for link in others}
                 reads = self._put_off_rests(reads, between_frames is self._everyone, crowded)
+            if not reads:
+                break
         return reads
 
     def _greet_within_budget(self, links: list[int], now: float) -> list[int]:
         """The workers that wait on these links. Returns the links on which they still do."""
-        greetings: list[Greeting] = []
+        hellos: dict[int, bytes] = {}
         for link in links:
             _, joins = self._joins.waiting[link]
             if len(joins) < CROWD_JOINS or self._joins_left > 0:
                 self._joins_left -= len(joins)
-                greetings += self._joins.take(link)
-        self._greet(greetings, now)
+                hellos |= self._joins.take(link)
+        self._greet(hellos, now)
         return [link for link in links if link in self._joins.waiting]
 
     def _forget_link(self, link: int) -> None:

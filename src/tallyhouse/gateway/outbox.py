@@ -49,6 +49,12 @@ class Outbox:
         self.writes.append(Spans.of(frames.items()))
         self._due[list(frames)] = now + DUE_S
 
+    def send_alike(self, connections: Column, frames: bytes, now: float) -> None:
+        """Likewise, if the frames are all of one size."""
+        size = len(frames) // len(connections)
+        self.writes.append(Spans(_spans(connections, np.arange(0, len(frames), size), size), frames))
+        self._due[connections] = now + DUE_S
+
     def send_tasks(self, given: Column, offers: list[tuple[int, int, bytes, int]], now: float) -> int:
         """Each GIVEN row names one of the offers. Returns about how many writes that takes.
 
@@ -90,7 +96,7 @@ class Outbox:
         connections = np.unique(connections[self._hurried[connections] < start + HURRY_S])
         self._hurried[connections] = now
         if len(connections):
-            self.writes.append(Spans(_same_spans(connections, len(_HURRY)), _HURRY))
+            self.writes.append(Spans(_spans(connections, 0, len(_HURRY)), _HURRY))
 
     def discard(self, connections: Column) -> None:
         self._filled[connections], self._hurried[connections] = 0, -np.inf
@@ -124,7 +130,7 @@ class Outbox:
             self._due[connections] = now + DUE_S
 
 
-def _same_spans(connections: Column, size: int) -> bytes:
-    spans = np.zeros((len(connections), 3), "<u4")
-    spans[:, 0], spans[:, 2] = connections, size
+def _spans(connections: Column, starts: Column | int, size: int) -> bytes:
+    spans = np.empty((len(connections), 3), "<u4")
+    spans[:, 0], spans[:, 1], spans[:, 2] = connections, starts, starts + size
     return spans.tobytes()

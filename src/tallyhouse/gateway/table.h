@@ -18,7 +18,7 @@
     X(held_for, uint8_t, "B") \
     X(lease, int64_t, "l") X(live_lease, int64_t, "l") X(was_live, uint8_t, "?") X(was_able, uint8_t, "?") \
     X(is_stirred, uint8_t, "?") X(is_behind, uint8_t, "?") X(missed_since, double, "d") X(reached_at, double, "d") \
-    X(came_back, double, "d") \
+    X(came_back, double, "d") X(heard_again_at, double, "d") \
     X(is_relayed, uint8_t, "?") X(flags, uint8_t, "B")
 
 #define DECLARE(name, type, format) type name[TABLE_ROWS];

@@ -36,18 +36,23 @@ class Tickets:
         self._next += 1
         return self._sign((self._next - 1).to_bytes(8))
 
-    def workers_of(self, identities: list[bytes]) -> list[int]:
-        ids = [identity[:8] for identity in identities]
-        if not all(map(hmac.compare_digest, identities, map(self._sign, ids))):
+    def check(self, identities: list[bytes]) -> None:
+        if not all(map(hmac.compare_digest, identities, map(self._sign, identities))):
             raise Unauthorized("this worker's identity was not given by this cluster")
-        return list(map(int.from_bytes, ids))
 
     def seed(self, connections: Column, workers: Column) -> None:
         blocks = np.zeros((len(workers), 2), ">u8")
         blocks[:, 1] = workers
         self.seeds[connections] = np.frombuffer(self.encrypt(blocks.tobytes()), self.seeds.dtype)
 
-    def _sign(self, worker: bytes) -> bytes:
-        signer = self._signer.copy()
+    def _sign(self, identity: bytes) -> bytes:
+        """The whole identity that begins as this one does."""
+        signer, worker = self._signer.copy(), identity[:8]
         signer.update(worker)
         return worker + signer.finalize()[: IDENTITY_BYTES - 8]
+
+
+def worker_ids(identities: bytes) -> list[int]:
+    """They lie end to end, and must have been checked."""
+    ids: list[int] = np.frombuffer(identities, ">u8")[:: IDENTITY_BYTES // 8].tolist()
+    return ids

@@ -283,6 +283,8 @@ static PyObject *clear(Tasks *tasks, PyObject *args) {
     if (!PyArg_ParseTuple(args, "n", &number)) return NULL;
     REQUIRE((size_t)number < tasks->size);
     clear_kept(&tasks->kept[number]);
+    *WORKER(number) = (Worker){0};
+    OF(DONE, uint16_t, number) = OF(IS_DRAINING, uint8_t, number) = OF(IS_READY, uint8_t, number) = OF(IS_LIVE, uint8_t, number) = 0;
     Py_RETURN_NONE;
 }
 

@@ -61,4 +61,4 @@ class Tasks:
         """Whether a flag or `done` changed, the bytes kept in all, and each WORKER_STATE."""
 
     def clear(self, number: int, /) -> None:
-        """Forget a worker's tasks."""
+        """Forget a worker: its tasks, its row, its count of those done and its three flags."""

@@ -34,7 +34,7 @@ class Bulky:
 
     def discard(self, number: int) -> None:
         """The worker has gone, and will send its results again by itself."""
-        for jobs in self._fresh, self._late:
+        for jobs in (self._fresh, self._late) if self.is_waiting else ():
             for job, results in list(jobs.items()):
                 for key in [key for key in results if key[0] == number]:
                     del results[key]

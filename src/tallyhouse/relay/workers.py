@@ -80,6 +80,7 @@ class Workers:
         self.live = np.zeros(size, bool)
         self._rows = np.zeros(size, WORKER)
         self._greeted, self._welcomed = self._rows["greeted"], self._rows["welcomed"]
+        self._given, self._done_at_join = self._rows["given"], self._rows["done_at_join"]
         self._ready = np.zeros(size, bool)  # it has answered its first welcome
         self._unready: set[int] = set()  # greeted, and has not
         self._done, self._draining = np.zeros(size, "u2"), np.zeros(size, bool)
@@ -221,7 +222,8 @@ class Workers:
         self.upward, self.bulky, self._has_link = [], Bulky(), has_link
         self._welcomed[:] = self._greeted & has_link
         if has_link:
-            self._join(list(self.hellos))
+            for number in self.hellos:
+                self._join(number)
             self._send_rows(*self._tasks.inventory(now))
 
     def upkeep(self, now: float) -> None:
@@ -281,22 +283,20 @@ class Workers:
         if not 0 <= hello.busy <= limits.SLOTS:
             raise ProtocolError(f"busy must be from 0 to {limits.SLOTS:,}")
         self.hellos[number] = hello
-        self._rows["given"][number] = self._received[number] = hello.busy
+        self._given[number] = self._received[number] = hello.busy
         self.counters["joined"] += 1
         if count and self._has_link:  # or a crowd would give up on a busy gateway, and dial the nodes
             self.writes.append(Spans.of([(number, frame(wire.BEAT))]))
-        self._join([number])
+        self._join(number)
 
-    def _join(self, numbers: list[int]) -> None:
-        done = self._rows["done_at_join"][numbers] = self._done[numbers]
-        busy, ready = (self._rows["given"][numbers] - done).tolist(), self._ready[numbers].tolist()
-        for number, running, is_ready in zip(numbers, busy, ready, strict=True):
-            hello = self.hellos[number]
-            hello.busy = running if running <= limits.SLOTS else 0
-            if is_ready:  # its inventory is then all that comes before the next STATE
-                hello.held = None
-            serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
-            self.upward.append(frame(link.JOIN, serial + encode(hello), number))
+    def _join(self, number: int) -> None:
+        hello, done = self.hellos[number], self._done.item(number)
+        running, self._done_at_join[number] = (self._given.item(number) - done) & 0xFFFF, done
+        hello.busy = running if running <= limits.SLOTS else 0
+        if self._ready.item(number):  # its inventory is then all that comes before the next STATE
+            hello.held = None
+        serial = self._serials[number] = link.SERIAL.pack(next(self._serial) & 0xFFFFFFFF)
+        self.upward.append(frame(link.JOIN, serial + encode(hello), number))
 
     def _greet(self, number: int, welcome: wire.Welcome, now: float) -> None:
         self._streams.trust(number)
@@ -314,10 +314,8 @@ class Workers:
     def _forget(self, number: int, why: bytes) -> None:
         if self._serials.pop(number, None):
             self.upward.append(frame(link.LEAVE, why, number))
-        self._streams.close(number)
+        self._streams.close_all([number])
         self.bulky.discard(number)
         self.hellos.pop(number, None)
         self._tasks.clear(number)
-        self._rows[number] = self._done[number] = 0
         self._unready.discard(number)
-        self.live[number] = self._ready[number] = self._draining[number] = False

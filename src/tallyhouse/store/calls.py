@@ -9,7 +9,7 @@ from tallyhouse.config.tokens import Token, permit
 from tallyhouse.errors import Invalid, NotFound, Unauthorized
 from tallyhouse.front.router import Router, on_behalf_of
 from tallyhouse.gateway import ticket_rules
-from tallyhouse.gateway.tickets import Tickets
+from tallyhouse.gateway.tickets import Tickets, worker_ids
 from tallyhouse.model.teams import SHARED, sees_job
 from tallyhouse.model.view import GROUPS
 from tallyhouse.rounds.replicated.job_table import NO_SUCH_JOB
@@ -78,7 +78,8 @@ class Calls:
         if len(call.ticket) != ticket_rules.TICKET.size:
             raise Invalid(f"a ticket has {ticket_rules.TICKET.size} bytes")
         ticket = ticket_rules.Ticket(*ticket_rules.TICKET.unpack(call.ticket))
-        (worker,) = self._tickets.workers_of([call.identity])
+        self._tickets.check([call.identity])
+        (worker,) = worker_ids(call.identity)
         if not (shard := ticket_rules.shard_for(self._config.secret, worker, ticket) % GROUPS):
             raise Unauthorized("this worker was not offered that task")
         return Asker(shard, ticket.job, ticket.origin)

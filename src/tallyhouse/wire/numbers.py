@@ -1,6 +1,7 @@
 """Small numbers for things that are rows of columns."""
 
 import heapq
+from itertools import repeat
 
 
 class Numbers:
@@ -26,7 +27,7 @@ class Numbers:
         if self.top + count - reused > self.limit:
             return []
         first, self.top = self.top, self.top + count - reused
-        return [*(heapq.heappop(self._free) for _ in range(reused)), *range(first, self.top)]
+        return [*map(heapq.heappop, repeat(self._free, reused)), *range(first, self.top)]
 
     def give_back(self, number: int) -> None:
         heapq.heappush(self._free, number)

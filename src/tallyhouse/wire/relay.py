@@ -4,8 +4,8 @@ A link uses the workers' port and frame header. The relay numbers its workers fr
 again once it has sent LEAVE. A gateway says nothing to a number between LEAVE and the next WELCOME, and a
 serial tells that WELCOME from one meant for the number's last owner.
 
-A gateway takes a link's frames strictly in order. So a relay that switches sends its workers' JOINs, their
-inventories and a STATE in one write, and waits for no answer.
+A gateway takes a link's frames as if strictly in order. So a relay that switches sends its workers' JOINs,
+their inventories and a STATE in one write, and waits for no answer.
 
 Nothing on a link is sent for one worker, except when it joins, leaves or is told something rare. Each side's
 regular frame (STATE, PULSE) promises when the next will come, so silence is judged against that promise

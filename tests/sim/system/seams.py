@@ -167,7 +167,7 @@ def _offer_to_relays(gateway, offer, given, offers):
     """Tell each relayed worker's stand-in of its task as that leaves the gateway."""
     machine = here().machine
     for seat, _, place, connection in given[gateway.relays.is_relayed[given["connection"]]].tolist():
-        key, worker = offers[place][1], machine.world.network.machines[gateway.roster.hellos[connection].name]
+        key, worker = offers[place][1], machine.world.network.machines[gateway.roster.names[connection]]
         worker.note_issued(job_of(key), key & 0xFFFFFFFF, seat, machine.name)
     return offer(given, offers)
 

@@ -7,7 +7,7 @@
 
 enum { NAME, IDENTITY, ZONE, BUSY, HELD, OWN_FIELDS }; /* of a Hello, in which the workers of a crowd differ */
 static const char *const OWN_NAMES[] = {"name", "identity", "zone", "busy", "held"};
-static PyObject *OWN_KEYS[OWN_FIELDS], *COPY;
+static PyObject *OWN_KEYS[OWN_FIELDS];
 
 static int field_named(Token key) {
     int field = 0;
@@ -43,21 +43,20 @@ static PyObject *value_of(Token token) {
     return token.type == UNSIGNED ? PyLong_FromUnsignedLongLong(token.word) : Py_NewRef(Py_None);
 }
 
-static PyObject *copy_of(PyObject *hello, const Token *own, const bool *is_given) {
-    OWNED copy = PyObject_CallMethodNoArgs(hello, COPY);
-    for (int field = 0; copy && field < OWN_FIELDS; field++) {
-        if (!is_given[field]) continue;
-        OWNED value = value_of(own[field]);
-        if (!value || PyObject_SetAttr(copy, OWN_KEYS[field], value)) return NULL;
-    }
-    return Py_XNewRef(copy);
+/* Text that is as in the column's last row shares its object, which is hashed only once. */
+static PyObject *next_in(PyObject *column, Token token) {
+    PyObject *last = PyList_GET_ITEM(column, PyList_GET_SIZE(column) - 1);
+    bool is_same = token.type == STRING && PyUnicode_Check(last) && PyUnicode_IS_ASCII(last) &&
+                   (uint64_t)PyUnicode_GET_LENGTH(last) == token.word && !memcmp(PyUnicode_DATA(last), token.data, token.word);
+    return is_same ? Py_NewRef(last) : value_of(token);
 }
 
 static PyObject *decode_hellos(PyObject *module, PyObject *args) {
     PyObject *payloads, *decode, *model = NULL;
     if (!PyArg_ParseTuple(args, "O!O", &PyTuple_Type, &payloads, &decode)) return NULL;
-    OWNED hellos = PyList_New(0); OWNED decoded = PyList_New(0);
-    if (!hellos || !decoded) return NULL;
+    OWNED lists = Py_BuildValue("[][][][][][][]");
+    if (!lists) return NULL;
+    PyObject **columns = &PyTuple_GET_ITEM(lists, 2), *decoded = PyTuple_GET_ITEM(lists, 0), *hellos = PyTuple_GET_ITEM(lists, 1);
     BUFFER(common); BUFFER(models);
     for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(payloads); at++) {
         PyObject *payload = PyTuple_GET_ITEM(payloads, at);
@@ -65,15 +64,16 @@ static PyObject *decode_hellos(PyObject *module, PyObject *args) {
         const uint8_t *start = (const uint8_t *)PyBytes_AS_STRING(payload);
         Token own[OWN_FIELDS];
         bool is_given[OWN_FIELDS] = {0}, is_usual = take_apart((Reader){start, start + PyBytes_GET_SIZE(payload)}, own, is_given, &common);
-        if (is_usual && model && common.size == models.size && !memcmp(common.data, models.data, common.size)) {
-            if (add_to_list(hellos, copy_of(model, own, is_given))) return NULL;
-            continue;
+        bool is_alike = is_usual && model && common.size == models.size && !memcmp(common.data, models.data, common.size);
+        OWNED hello = is_alike ? Py_NewRef(model) : PyObject_CallOneArg(decode, payload);
+        if (!hello || PyList_Append(hellos, hello) || (!is_alike && PyList_Append(decoded, hello))) return NULL;
+        for (int field = 0; field < OWN_FIELDS; field++) {
+            PyObject *value = is_alike && is_given[field] ? next_in(columns[field], own[field]) : PyObject_GetAttr(hello, OWN_KEYS[field]);
+            if (add_to_list(columns[field], value)) return NULL;
         }
-        OWNED hello = PyObject_CallOneArg(decode, payload);
-        if (!hello || PyList_Append(hellos, hello) || PyList_Append(decoded, hello)) return NULL;
-        if (is_usual) model = hello, models.size = 0, append(&models, common.data, common.size);
+        if (is_usual && !is_alike) model = hello, models.size = 0, append(&models, common.data, common.size);
     }
-    return PyTuple_Pack(2, hellos, decoded);
+    return Py_NewRef(lists);
 }
 
 static PyObject *close_leases(PyObject *module, PyObject *args) {
@@ -82,13 +82,18 @@ static PyObject *close_leases(PyObject *module, PyObject *args) {
     double silent_before, since;
     if (!PyArg_ParseTuple(args, "O&y*dd", to_table, &table, &connections, &silent_before, &since)) return NULL;
     OWNED groups = PyDict_New();
+    PyObject *group = NULL;
+    struct { int64_t is_silent, is_draining, pool; double since; } last, next;
     for (size_t place = 0; groups && place < COUNT(connections, int64_t); place++) {
         uint16_t at = AT(connections, int64_t, place), on_their_way = table->given[at] - table->received[at];
-        bool is_silent = !table->live[at] && !table->unsure[at] && table->heard[at] < silent_before;
-        OWNED key = Py_BuildValue("NdNL", PyBool_FromLong(is_silent), fmin(since, table->missed_since[at]),
-                                  PyBool_FromLong(table->leaving[at] && !table->moving[at]), (long long)table->pool[at]);
-        OWNED empty = PyList_New(0);
-        PyObject *group = key && empty ? PyDict_SetDefault(groups, key, empty) : NULL;
+        next.is_silent = !table->live[at] && !table->unsure[at] && table->heard[at] < silent_before;
+        next.is_draining = table->leaving[at] && !table->moving[at];
+        next.pool = table->pool[at], next.since = fmin(since, table->missed_since[at]);
+        if (!group || memcmp(&last, &next, sizeof next)) {
+            OWNED key = Py_BuildValue("NdNL", PyBool_FromLong(next.is_silent), next.since, PyBool_FromLong(next.is_draining), (long long)next.pool);
+            OWNED empty = PyList_New(0);
+            group = key && empty ? PyDict_SetDefault(groups, key, empty) : NULL, last = next;
+        }
         /* A hello alone is no sign of life: it may have waited for seconds, from a worker that has died since. */
         double earliest = table->ready[at] ? table->heard[at] - table->heard_within[at] : -INFINITY;
         if (!group || add_to_list(group, Py_BuildValue("LLKdd", (long long)table->lease[at], (long long)table->given[at] - on_their_way,
@@ -110,5 +115,5 @@ PyMODINIT_FUNC PyInit__comings(void) {
     static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_comings", NULL, -1, functions};
     for (int field = 0; field < OWN_FIELDS; field++)
         if (!(OWN_KEYS[field] = PyUnicode_InternFromString(OWN_NAMES[field]))) return NULL;
-    return (COPY = PyUnicode_InternFromString("__copy__")) ? PyModule_Create(&definition) : NULL;
+    return PyModule_Create(&definition);
 }

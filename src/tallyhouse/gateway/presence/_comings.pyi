@@ -8,10 +8,10 @@ from tallyhouse.wire.worker import Hello
 
 def decode_hellos(
     payloads: tuple[bytes, ...], decode: Callable[[bytes], Hello], /
-) -> tuple[list[Hello], list[Hello]]:
-    """All of them, and those that it gave to `decode`.
+) -> tuple[list[Hello], list[Hello], list[str], list[bytes], list[str], list[int], list[int | None]]:
+    """Those that it gave to `decode`. Then each one's hello, name, identity, zone, busy and held.
 
-    One that differs from the last of those only in name, identity, zone, busy and held is made as its copy.
+    One that differs from the last that was decoded only in those five fields has that one for its hello.
     Text that is not UTF-8 then raises UnicodeDecodeError.
     """
 

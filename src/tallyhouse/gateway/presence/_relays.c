@@ -7,6 +7,7 @@
 #include "../tickets.h"
 
 #include <math.h>
+#include <stdbool.h>
 
 #define LINK_WORKERS 4096
 #define FRAME_BYTES (4 << 20)
@@ -105,6 +106,20 @@ static const char *take_rows(Intake *intake, Link *link, const Members *members,
     return NULL;
 }
 
+/* Whether a STATE or ROWS frame speaks of a worker whose number is marked. */
+static bool names_any(const uint8_t *is_marked, Header header, const char *payload) {
+    bool is_named = false;
+    if (header.kind == STATE && header.size == sizeof(StateHead) + header.count * sizeof(WorkerState)) {
+        const WorkerState *states = (const WorkerState *)(payload + sizeof(StateHead));
+        for (size_t number = 0; number < Py_MIN(header.count, LINK_WORKERS); number++)
+            is_named |= is_marked[number] && states[number].flags & WELCOMED;
+    } else if (header.kind == ROWS && header.count * sizeof(Sent) <= header.size) {
+        for (size_t at = 0; at < header.count; at++) is_named |= is_marked[((const Sent *)payload)[at].sender % LINK_WORKERS];
+    } else
+        return true;
+    return is_named;
+}
+
 static PyObject *parse(PyObject *module, PyObject *args) {
     BORROWED(table); BORROWED(data); BORROWED(between_frames); BORROWED(link_at); BORROWED(links); BORROWED(members);
     BORROWED(done); BORROWED(received); BORROWED(leaving); BORROWED(flags); BORROWED(heard);
@@ -134,10 +149,11 @@ static PyObject *parse(PyObject *module, PyObject *args) {
         const char *fault = NULL;
         Header header;
         char *payload;
-        int has_notes = 0;
+        bool has_notes = false, may_pass = AT(links, Link, link).has_arrived; /* its notes, which are read afterwards */
+        uint8_t is_noted[LINK_WORKERS];
         while (link && AT(between_frames, uint8_t, span.connection) && !fault &&
                (payload = next_frame(data, &at, span.stop, FRAME_BYTES, &header))) {
-            if (has_notes && (header.kind == STATE || header.kind == ROWS)) { /* it may name a worker that has just joined */
+            if (has_notes && (header.kind == STATE || header.kind == ROWS) && (!may_pass || names_any(is_noted, header, payload))) {
                 at -= sizeof header + header.size;
                 break;
             }
@@ -148,7 +164,9 @@ static PyObject *parse(PyObject *module, PyObject *args) {
             else {
                 OWNED other = Py_BuildValue("IHHy#", span.connection, header.kind, header.count, payload, (Py_ssize_t)header.size);
                 if (!other || PyList_Append(others, other)) return NULL;
-                has_notes = 1;
+                if (!has_notes) memset(is_noted, false, sizeof is_noted);
+                has_notes = is_noted[header.count % LINK_WORKERS] = true;
+                may_pass &= header.kind == JOIN || header.kind == LEAVE;
             }
         }
         if (!fault) add_span(&rests, span.connection, at, span.stop);

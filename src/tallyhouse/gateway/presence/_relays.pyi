@@ -29,7 +29,8 @@ def parse(
 
     A STATE sets its link's times and its workers' columns. Returns rows and blobs for `_intake.route`; other
     frames, as connection, type, count and payload; the table of what is left; faults by connection; and
-    whether any worker's flags changed. A STATE or ROWS after some other frame is left, to keep their order.
+    whether any worker's flags changed. A STATE or ROWS after some other frame is left, to keep their order,
+    unless the link has arrived and that frame is the JOIN or LEAVE of a worker that it says nothing of.
     """
 
 def earliest_promise(links: Column, top: int, /) -> float:

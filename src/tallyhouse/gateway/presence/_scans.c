@@ -42,10 +42,11 @@ static PyObject *judge_relayed(PyObject *module, PyObject *args) {
     double since;
     if (!PyArg_ParseTuple(args, "O&O&d", to_table, &given, to_top, &given_top, &since)) return NULL;
     Table *table = given; /* copies, which the compiler knows that no store can change */
+    uint8_t is_recent[CONNECTIONS]; /* apart, so that the compiler can take the flags sixteen at a time */
+    for (size_t at = 0, top = given_top; at < top; at++) is_recent[at] = table->heard[at] >= since;
     for (size_t at = 0, top = given_top; at < top; at++) {
         uint8_t is_relayed = table->is_relayed[at], is_direct = is_relayed ^ 1, flags = table->flags[at];
-        uint8_t is_live = (flags / LIVE & 1) & (table->heard[at] >= since);
-        table->live[at] = (is_relayed & is_live) | (is_direct & table->live[at]);
+        table->live[at] = (is_relayed & flags / LIVE & is_recent[at]) | (is_direct & table->live[at]);
         table->ready[at] = (is_relayed & flags / READY) | (is_direct & table->ready[at]);
     }
     Py_RETURN_NONE;
@@ -81,7 +82,9 @@ static PyObject *review(PyObject *module, PyObject *args) {
             bool is_live = table->live[at] && !table->unsure[at];
             int64_t lease = is_live ? table->lease[at] : -1;
             if (table->was_live[at] && add_to_set(were_live, PyLong_FromLongLong(table->live_lease[at]))) return NULL;
+            if (table->was_live[at] && !is_live && table->live_lease[at] == table->lease[at]) table->heard_again_at[at] = INFINITY;
             if (is_live) {
+                if (!table->was_live[at] || table->live_lease[at] != lease) table->heard_again_at[at] = fmin(table->heard_again_at[at], now);
                 if (add_to_set(are_live, PyLong_FromLongLong(lease))) return NULL;
                 if (table->leaving[at] && !table->moving[at] && add_to_set(draining, PyLong_FromLongLong(lease))) return NULL;
                 table->came_back[at] = fmin(table->came_back[at], now);

@@ -37,7 +37,8 @@ class _Kinds:
         workers = memoryview(joined).cast("Q").tolist()
         for worker in self._unlisted.keys() & workers:
             del self._unlisted[worker]
-        came = {worker: roster.kinds[roster.connection_of[worker]] for worker in workers}
+        kinds, connection_of = roster.kinds, roster.connection_of
+        came = {worker: kinds[connection_of[worker]] for worker in workers}
         gone = list(takewhile(lambda worker: self._unlisted[worker] < now - GONE_S, self._unlisted))
         for worker in gone:
             del self._unlisted[worker]

@@ -4,7 +4,7 @@ import functools
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
-from itertools import chain
+from itertools import compress, groupby
 
 import numpy as np
 from msgspec.msgpack import Decoder, encode
@@ -13,21 +13,21 @@ from tallyhouse import limits
 from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError, Unavailable
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.presence.congestion import LAG_S
-from tallyhouse.gateway.presence.hellos import read_hellos
+from tallyhouse.gateway.presence.hellos import NOBODY, Crowd, read_hellos, runs_of, together
 from tallyhouse.gateway.presence.inventories import BRIEF_S, Inventories
 from tallyhouse.gateway.presence.leases import Cause, Leases
 from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.gateway.presence.team_room import TeamRoom
 from tallyhouse.gateway.presence.uploads import Uploads
-from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets
+from tallyhouse.gateway.tickets import IDENTITY_BYTES, Tickets, worker_ids
 from tallyhouse.timers import BEAT_S, LEAST_PATIENCE_S, MOST_PATIENCE_S, RECONNECT_S
 from tallyhouse.wire.columns import Column, true_at
 from tallyhouse.wire.frames import BUDGET_PROTOCOL, PROTOCOL, check_protocol, decode, frame
 from tallyhouse.wire.relay import LINK, OLDEST_RELAY_PROTOCOL, RELAY_PROTOCOL, LinkHello
 from tallyhouse.wire.spans import Spans
 from tallyhouse.wire.transport.streams import Streams
-from tallyhouse.wire.worker import BEAT, HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Hello, Reject, Welcome
+from tallyhouse.wire.worker import BEAT, HELLO, MOVE, REJECT, UNANSWERED_ROWS, WELCOME, Reject, Welcome
 
 HELLO_S = 5.0
 SILENT_S = 15.0  # after which a connection is closed
@@ -59,7 +59,7 @@ class Connections:
     ) -> None:
         self.streams = Streams(len(roster.worker), PARTIAL_BYTES)  # of every connection
         self.inventories = Inventories(roster, self.streams.between_frames)
-        self.uploads = Uploads(roster, relays)
+        self.uploads = Uploads(roster)
         self.room = TeamRoom(len(roster.worker))
         self.drops: list[int] = []  # connections to close once their writes are tried; the owner takes them
         self.greeted = 0  # workers, in all
@@ -75,10 +75,10 @@ class Connections:
         self._has_store = False
         self._strangers: dict[int, float] = {}  # when each connected, until it says hello
         self._came: dict[int, float] = {}  # and the earliest at which it may have reached this machine
-        self._identities: dict[int, bytes] = {}
+        self._identities = np.zeros((len(roster.worker), IDENTITY_BYTES), np.uint8)  # by connection
         self._moved_links: dict[int, float] = {}  # when each was told to move
         self._unwelcomed: list[int] = []  # workers that have not been told of the latest nodes
-        self._welcomes = functools.cache(self._welcome_parts)
+        self._welcomes = functools.cache(self._welcome_pattern)
 
     def connect(self, connection: int, now: float) -> None:
         self.streams.open(connection)
@@ -95,7 +95,8 @@ class Connections:
 
     def joining_since(self, now: float, patience: float = math.inf) -> float:
         """When the first connection came that may yet bring seats. A worker waits only so long."""
-        return min(self.inventories.oldest_for(patience), self._stranger_since(now - awaited_s(patience)))
+        oldest = self.inventories.oldest_for(patience)
+        return min(oldest, self._stranger_since(now - awaited_s(patience))) if self._strangers else oldest
 
     def unlisted_since(self, now: float) -> float:
         """Likewise, of those that the live count should wait for. A live one soon speaks."""
@@ -105,43 +106,61 @@ class Connections:
     def _stranger_since(self, after: float) -> float:
         return next((self._came[each] for each, at in self._strangers.items() if at > after), math.inf)
 
-    def greet(self, greetings: list[Greeting], now: float) -> Column:
-        """Returns the connections of the workers that have joined."""
-        arrivals, here = self._admit(greetings, now), self._roster.connection_of
-        if old := [here[worker] for worker, _ in arrivals.values() if worker in here]:
+    def greet(self, hellos: dict[int, bytes], now: float) -> Column:
+        """By connection. Returns the connections of the workers that have joined."""
+        crowd, here = self._identify(hellos, functools.cache(self._authorize)), self._roster.connection_of
+        identities = b"".join([identity or self._tickets.new_identity() for identity in crowd.identities])
+        self._identities[crowd.connections] = np.frombuffer(identities, np.uint8).reshape(-1, IDENTITY_BYTES)
+        workers = worker_ids(identities)
+        if len(latest := dict(zip(workers, crowd.connections, strict=True))) < len(workers):
+            self.reject_all(sorted({*crowd.connections} - {*latest.values()}), Overloaded(_CONNECTED_AGAIN))
+            crowd, workers = self._still_open(crowd, workers)
+        if old := list(filter(None, map(here.get, workers))):
             self._roster.moving[old] = True
             self.reject_all(old, Overloaded(_CONNECTED_AGAIN))
-        self._make_room(arrivals)
-        connections = np.array(list(arrivals), np.intp)
-        if not arrivals:
-            return connections
-        came = [min(now, self.opened_until)] * len(arrivals)
-        for place in true_at(~self._relays.is_relayed[connections]).tolist():
-            came[place] = self._came.get(connections.item(place), came[place])
-            self._trust(connections.item(place))
-        joined = [hello.identity for _, hello in arrivals.values()].count(b"")
-        self.counters += Counter(reconnected=len(arrivals) - joined, joined=joined)
-        self._roster.join(arrivals, now)
-        self._leases.grant(connections)
-        self._tickets.seed(connections, self._roster.worker[connections])
-        self.inventories.expect(connections, came, now)
-        self.uploads.open(connections)
-        self._welcome(list(arrivals), now)
-        self.greeted += len(arrivals)
+        if not self._make_room(crowd):
+            crowd, workers = self._still_open(crowd, workers)
+        connections = np.array(crowd.connections, np.intp)
+        if workers:
+            self._join(crowd, connections, workers, now)
         return connections
 
-    def _make_room(self, arrivals: dict[int, tuple[int, Hello]]) -> None:
-        """Rejects and removes those that their teams have no room for."""
-        is_relayed, tokens = self._relays.is_relayed, {hello.token for _, hello in arrivals.values()}
-        is_crowd = len(tokens) == 1 and is_relayed[list(arrivals)].all()
-        if is_crowd and self.room.take_relayed(list(arrivals), *tokens):
-            return
-        for connection, (_, hello) in list(arrivals.items()):
+    def _still_open(self, crowd: Crowd, workers: list[int]) -> tuple[Crowd, list[int]]:
+        are_open = [connection in self.streams for connection in crowd.connections]
+        return crowd.only(are_open), list(compress(workers, are_open))
+
+    def _make_room(self, crowd: Crowd) -> bool:
+        """Rejects those that their teams have no room for. Returns whether there was room for all."""
+        is_relayed, tokens = self._relays.is_relayed, {hello.token for hello in runs_of(crowd.hellos)[0]}
+        are_relayed = len(tokens) == 1 and is_relayed.take(crowd.connections).all()
+        if are_relayed and self.room.take_relayed(crowd.connections, *tokens):
+            return True
+        has_room = True
+        for connection, hello in zip(crowd.connections, crowd.hellos, strict=True):
             try:
                 self.room.take(connection, hello.token, is_relayed.item(connection))
             except Overloaded as error:
-                del arrivals[connection]
+                has_room = False
                 self.reject(connection, error)
+        return has_room
+
+    def _join(self, crowd: Crowd, connections: Column, workers: list[int], now: float) -> None:
+        joined = crowd.identities.count(b"")
+        for name, count in ("reconnected", len(workers) - joined), ("joined", joined):
+            if count:
+                self.counters[name] += count
+        self._roster.join(crowd, connections, workers, now)
+        came = np.full(len(workers), min(now, self.opened_until))
+        for place in true_at(~self._relays.is_relayed[connections]).tolist():
+            connection = crowd.connections[place]
+            came[place] = self._came.get(connection, came[place])
+            self._trust(connection)
+            self.uploads.open(connection)
+        self._leases.grant(connections)
+        self._tickets.seed(connections, self._roster.worker[connections])
+        self.inventories.expect(connections, crowd.held, came, now)
+        self._welcome(connections, now)
+        self.greeted += len(workers)
 
     def reject(self, connection: int, error: TallyhouseError) -> None:
         self.reject_all([connection], error)
@@ -163,19 +182,18 @@ class Connections:
         self, connections: Iterable[int], cause: Cause = Cause.OWN, since: float = math.inf
     ) -> None:
         """`since` is when these workers' relay was lost, if it was."""
-        closed = [connection for connection in dict.fromkeys(connections) if connection in self.streams]
+        if not (closed := self.streams.close_all(connections)):
+            return
         self.room.give_back(closed)
-        for connection in closed:
-            self.streams.close(connection)
-            self._identities.pop(connection, None)
-            if self._strangers.pop(connection, None) is not None:
-                waited_s = self.opened_until - self._came.pop(connection)
-                self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
-        if workers := [connection for connection in closed if connection in self._roster.hellos]:
+        for connection in filter(self._strangers.__contains__, closed):
+            del self._strangers[connection]
+            waited_s = self.opened_until - self._came.pop(connection)
+            self.unwelcomed += bool(self._relays.stalled_s) and LEAST_PATIENCE_S < waited_s < HELLO_S
+        if workers := list(filter(self._roster.hellos.__contains__, closed)):
             self._close_workers(np.array(workers), cause, since)
         if self._relays.hellos:
             self._relays.detach(np.array(closed, np.intp))
-            for link in [connection for connection in closed if connection in self._relays.hellos]:
+            for link in list(filter(self._relays.hellos.__contains__, closed)):
                 self._close_link(link)
 
     def set_nodes(
@@ -184,7 +202,7 @@ class Connections:
         """Also drops workers and relays whose tokens are no longer good."""
         self._former = former or {}
         if (nodes, has_store) != (self._nodes, self._has_store):
-            self._nodes, self._has_store, self._unwelcomed = nodes, has_store, list(self._identities)
+            self._nodes, self._has_store, self._unwelcomed = nodes, has_store, list(self._roster.hellos)
             for connection in self._relays.hellos:
                 self._welcome_link(connection)
         self._welcomes.cache_clear()
@@ -223,7 +241,8 @@ class Connections:
         if self._relays.hellos:
             self._tend_links(now)
         if self._unwelcomed:
-            self._welcome([each for each in self._unwelcomed[-200:] if each in self._identities], now)
+            some = [each for each in self._unwelcomed[-200:] if each in roster.hellos]
+            self._welcome(np.array(some, np.intp), now)
             del self._unwelcomed[-200:]
         silent = (roster.detector.heard[: roster.top] < now - SILENT_S) & (roster.worker[: roster.top] != 0)
         late = [connection for connection, since in self._strangers.items() if now - since > HELLO_S]
@@ -244,8 +263,8 @@ class Connections:
             if not len(self._relays.members(connection)):  # so that no relay switches to it
                 self.reject(connection, Unavailable(self.shut))
 
-    def _admit(self, greetings: list[Greeting], now: float) -> dict[int, tuple[int, Hello]]:
-        """The id and hello of each worker that may join, by connection. A relay's is dealt with here."""
+    def admit(self, greetings: list[Greeting], now: float) -> dict[int, bytes]:
+        """The workers' hellos among strangers' first frames, for `greet`. A relay's is dealt with here."""
         payloads: dict[int, bytes] = {}
         for connection, kind, payload in greetings:
             if connection not in self.streams:
@@ -253,7 +272,7 @@ class Connections:
             try:
                 if (
                     connection in payloads
-                    or connection in self._identities
+                    or connection in self._roster.hellos
                     or connection in self._relays.hellos
                 ):
                     raise ProtocolError("a worker must wait for its welcome")
@@ -270,31 +289,21 @@ class Connections:
             except TallyhouseError as error:
                 payloads.pop(connection, None)
                 self.reject(connection, error)
-        arrivals = self._identify(payloads, functools.cache(self._authorize))
-        latest = {worker: connection for connection, (worker, _) in arrivals.items()}
-        if len(latest) < len(arrivals):
-            self.reject_all(sorted(arrivals.keys() - latest.values()), Overloaded(_CONNECTED_AGAIN))
-            return {connection: arrivals[connection] for connection in latest.values()}
-        return arrivals
+        return payloads
 
-    def _identify(
-        self, payloads: dict[int, bytes], authorize: Callable[[str], object]
-    ) -> dict[int, tuple[int, Hello]]:
+    def _identify(self, hellos: dict[int, bytes], authorize: Callable[[str], object]) -> Crowd:
         """If any of a crowd is refused, each is tried alone."""
         try:
-            hellos = read_hellos(list(payloads.values()), authorize)
+            crowd = read_hellos(hellos, authorize)
             if self.shut:
                 raise Unavailable(self.shut)
-            identities = [hello.identity or self._tickets.new_identity() for hello in hellos]
-            workers = self._tickets.workers_of(identities)
+            self._tickets.check(list(filter(None, crowd.identities)))
         except TallyhouseError as error:
-            if len(payloads) <= 1:
-                self.reject_all(payloads, error)
-                return {}
-            alone = (self._identify({number: payload}, authorize) for number, payload in payloads.items())
-            return dict(chain.from_iterable(each.items() for each in alone))
-        self._identities.update(zip(payloads, identities, strict=True))
-        return dict(zip(payloads, zip(workers, hellos, strict=True), strict=True))
+            if len(hellos) > 1:
+                return together(self._identify(dict([each]), authorize) for each in hellos.items())
+            self.reject_all(hellos, error)
+            return NOBODY
+        return crowd
 
     def _trust(self, connection: int) -> None:
         self._strangers.pop(connection, None)
@@ -322,15 +331,19 @@ class Connections:
 
     def _close_workers(self, connections: Column, cause: Cause, since: float) -> None:
         roster = self._roster
-        moved = roster.moving[connections]
-        drained = roster.leaving[connections] & ~moved
-        for fate, have_it in ("moved", moved), ("drained", drained), ("lost", ~(moved | drained)):
-            if count := int(np.count_nonzero(have_it)):
-                self.counters[fate] += count
-        are_done = drained & (roster.busy_slots(connections) == 0) & (roster.unanswered[connections] == 0)
-        for why, have_it in (Cause.EXCUSED, moved), (Cause.DEATH, are_done), (cause, ~(moved | are_done)):
-            if len(some := connections[have_it]):
-                self._leases.close(some, why, since)
+        moved, is_leaving = roster.moving[connections], roster.leaving[connections]
+        fates = {"lost": len(connections)}
+        if np.count_nonzero(moved | is_leaving):
+            drained = is_leaving & ~moved
+            masks = ("moved", moved), ("drained", drained), ("lost", ~(moved | drained))
+            fates = {fate: count for fate, have_it in masks if (count := int(np.count_nonzero(have_it)))}
+            are_done = drained & (roster.busy_slots(connections) == 0) & (roster.unanswered[connections] == 0)
+            for why, have_it in (Cause.EXCUSED, moved), (Cause.DEATH, are_done), (cause, ~(moved | are_done)):
+                if len(some := connections[have_it]):
+                    self._leases.close(some, why, since)
+        else:
+            self._leases.close(connections, cause, since)
+        self.counters.update(fates)
         self.inventories.close(connections)
         self.uploads.close(connections)
         roster.leave(connections)
@@ -340,23 +353,28 @@ class Connections:
         welcome = Welcome(identity=b"", worker=0, node=self._node, nodes=self._nodes, former=self._former)
         self._relays.tell(connection, frame(WELCOME, encode(welcome)))
 
-    def _welcome(self, connections: list[int], now: float) -> None:
+    def _welcome(self, connections: Column, now: float) -> None:
         """Welcomes differ only in their identities, each of which starts with its worker's id."""
-        hellos, identities, is_paced = self._roster.hellos, self._identities, self.uploads.is_paced
-        frames = {}
-        for connection in connections:
-            identity, hello = identities[connection], hellos[connection]
-            protocol = min(hello.up_to, BUDGET_PROTOCOL) if is_paced.item(connection) else PROTOCOL
-            head, middle, tail = self._welcomes(hello.notes, protocol)
-            frames[connection] = b"".join((head, identity, middle, identity[:8], tail))
-        self._outbox.send(frames, now)
+        hellos, first = map(self._roster.hellos.__getitem__, connections.tolist()), 0
+        for (hello, is_paced), run in groupby(
+            zip(hellos, self.uploads.is_paced[connections].tolist(), strict=True)
+        ):
+            protocol = min(hello.up_to, BUDGET_PROTOCOL) if is_paced else PROTOCOL
+            pattern, identity_at, id_at = self._welcomes(hello.notes, protocol)
+            theirs = connections[first : (first := first + len(list(run)))]
+            frames = np.frombuffer(bytearray(pattern) * len(theirs), np.uint8).reshape(len(theirs), -1)
+            identities = frames[:, identity_at : identity_at + IDENTITY_BYTES] = self._identities.take(
+                theirs, axis=0
+            )
+            frames[:, id_at : id_at + 8] = identities[:, :8]
+            self._outbox.send_alike(theirs, frames.tobytes(), now)
 
-    def _welcome_parts(self, notes: bool, protocol: int) -> tuple[bytes, bytes, bytes]:
-        """Of its frame: before the identity, between that and the id, and after."""
+    def _welcome_pattern(self, notes: bool, protocol: int) -> tuple[bytes, int, int]:
+        """Its frame, and where the identity and the id go."""
         blank = b"\xff" * IDENTITY_BYTES
         welcome = Welcome(identity=blank, worker=2**64 - 1, node=self._node, nodes=self._nodes)
         welcome.former, welcome.notes, welcome.echoes = self._former, notes, True
         welcome.protocol, welcome.store = protocol, self._has_store
-        head, rest = frame(WELCOME, encode(welcome)).split(blank, 1)
-        middle, tail = rest.split(blank[:8], 1)
-        return head, middle, tail
+        pattern = frame(WELCOME, encode(welcome))
+        identity_at = pattern.index(blank)
+        return pattern, identity_at, pattern.index(blank[:8], identity_at + IDENTITY_BYTES)

@@ -1,8 +1,9 @@
 """Reads and checks workers' hellos, a crowd at a time. What they have in common is checked once."""
 
-from collections.abc import Callable, Sequence
-from itertools import filterfalse, groupby
+from collections.abc import Callable, Iterable, Mapping
+from itertools import chain, compress, filterfalse, groupby
 from operator import attrgetter
+from typing import Any, NamedTuple
 
 from msgspec.msgpack import Decoder
 
@@ -17,24 +18,55 @@ kind_of = attrgetter("handlers", "tags", "token", "up_to", "notes")
 
 _NAMED = "a tag, handler, version or zone"
 _hello = Decoder(Hello)
-_counts_and_zone = attrgetter("slots", "busy", "held", "zone")
 
 
-def read_hellos(payloads: Sequence[bytes], authorize: Callable[[str], object]) -> list[Hello]:
-    """Raises if any of them is refused. Workers that are alike share their objects."""
+class Crowd(NamedTuple):
+    """Workers that are greeted together, as columns."""
+
+    connections: list[int]
+    hellos: list[Hello]  # without the fields below, so that workers that are alike share one
+    names: list[str]
+    identities: list[bytes]  # empty for a new worker
+    zones: list[str]
+    busy: list[int]
+    held: list[int | None]
+
+    def only(self, are_kept: list[bool]) -> "Crowd":
+        return Crowd(*(list[Any](compress(column, are_kept)) for column in self))
+
+
+NOBODY = Crowd([], [], [], [], [], [], [])
+
+
+def together(crowds: Iterable[Crowd]) -> Crowd:
+    return Crowd(*(list[Any](chain(*parts)) for parts in zip(NOBODY, *crowds, strict=True)))
+
+
+def read_hellos(payloads: Mapping[int, bytes], authorize: Callable[[str], object]) -> Crowd:
+    """By connection. Raises if any of them is refused."""
     try:
-        hellos, models = _comings.decode_hellos(tuple(payloads), _decode)
+        columns = _comings.decode_hellos(tuple(payloads.values()), _decode)
     except UnicodeDecodeError as error:
         raise ProtocolError(f"bad message: {error}") from None
+    models, crowd = columns[0], Crowd(list(payloads), *columns[1:])
     for (handlers, tags, token, *_), _ in groupby(models, kind_of):
         authorize(token)
         _check_kind(handlers, tags)
-    names = sorted([hello.name for hello in hellos], key=len)
+    names = sorted(crowd.names, key=len)
     for name in *names[:1], *names[-1:], *filterfalse(str.isprintable, names):
         check_name("the worker's name", name)
-    for facts in set(map(_counts_and_zone, hellos)):
-        _check_counts_and_zone(*facts)
-    return hellos
+    _check_counts({each.slots for each in models}, set(crowd.busy), set(crowd.held))
+    for zone in filter(None, dict.fromkeys(crowd.zones)):
+        check_name(_NAMED, zone)
+    for each in models:
+        each.name, each.identity, each.zone, each.busy, each.held = "", b"", "", 0, None
+    return crowd
+
+
+def runs_of(hellos: list[Hello]) -> tuple[list[Hello], list[int]]:
+    """The hello of each run of workers that are alike, and how many those are."""
+    runs = [(hello, len(list(run))) for hello, run in groupby(hellos)]
+    return [hello for hello, _ in runs], [size for _, size in runs]
 
 
 def _decode(payload: bytes) -> Hello:
@@ -56,10 +88,8 @@ def _check_kind(handlers: list[tuple[str, str | None]], tags: list[str]) -> None
             check_name(_NAMED, text)
 
 
-def _check_counts_and_zone(slots: int, busy: int, held: int | None, zone: str) -> None:
-    if not (1 <= slots <= limits.SLOTS and 0 <= busy <= limits.SLOTS):
+def _check_counts(slots: set[int], busy: set[int], held: set[int | None]) -> None:
+    if not all(0 <= each <= limits.SLOTS for each in slots | busy) or 0 in slots:
         raise Invalid(f"slots must be from 1 to {limits.SLOTS:,}, and busy from 0 to that")
-    if not 0 <= (held or 0) <= 2 * UNANSWERED_ROWS:
+    if not all(0 <= (each or 0) <= 2 * UNANSWERED_ROWS for each in held):
         raise Invalid(f"held must be from 0 to {2 * UNANSWERED_ROWS:,}")
-    if zone:
-        check_name(_NAMED, zone)

@@ -33,14 +33,13 @@ class Inventories:
         self._came = np.zeros(size)
         self._stirred = np.zeros(size)  # when it was welcomed, or some of its inventory last came
 
-    def expect(self, connections: Column, came: list[float], now: float) -> None:
-        """For workers that have just joined the roster."""
-        roster = self._roster
-        held = [roster.hellos[connection].held for connection in connections.tolist()]
-        is_awaited = roster.has_returned[connections] & [rows != 0 for rows in held]
-        self._is_awaited[connections], self._rows_due[connections] = is_awaited, [rows or 0 for rows in held]
+    def expect(self, connections: Column, held: list[int | None], came: Column, now: float) -> None:
+        """For workers that have just joined the roster, with `Hello.held` of each."""
+        rows_due = np.array([-1 if rows is None else rows for rows in held])
+        is_awaited = self._roster.has_returned[connections] & (rows_due != 0)
+        self._is_awaited[connections], self._rows_due[connections] = is_awaited, rows_due
         self._came[connections], self._stirred[connections] = came, now
-        first = float(self._came[connections[is_awaited]].min(initial=math.inf))
+        first = float(came[is_awaited].min(initial=math.inf))
         self.oldest, self._oldest_stirring = min(self.oldest, first), min(self._oldest_stirring, first)
 
     def oldest_for(self, patience: float) -> float:

@@ -2,19 +2,18 @@
 
 import math
 from collections.abc import Iterable
-from itertools import groupby, repeat
+from itertools import groupby
 from operator import itemgetter
 
 import numpy as np
 
 from tallyhouse import limits
 from tallyhouse.errors import ProtocolError, TallyhouseError
-from tallyhouse.gateway.presence.connections import Connections, Greeting
+from tallyhouse.gateway.presence.connections import Connections
 from tallyhouse.gateway.presence.leases import Cause
 from tallyhouse.gateway.presence.relays import REUSED, Note, Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.wire import relay as wire
-from tallyhouse.wire.worker import HELLO
 
 MOST = limits.RELAY_WORKERS
 
@@ -31,7 +30,7 @@ class Joins:
 
     @property
     def waiting_since(self) -> float:
-        return min((since for since, _ in self.waiting.values()), default=math.inf)
+        return min(since for since, _ in self.waiting.values()) if self.waiting else math.inf
 
     def read(self, notes: list[Note], now: float) -> None:
         """Links' frames, other than STATE and ROWS."""
@@ -48,8 +47,8 @@ class Joins:
                 self._roster.moving[members] = cause is Cause.EXCUSED
                 self._connections.close_all(members, cause)
 
-    def take(self, link: int) -> list[Greeting]:
-        """The workers that wait on a link, to be greeted."""
+    def take(self, link: int) -> dict[int, bytes]:
+        """The hellos of the workers that wait on a link, by their new connections."""
         _, joins = self.waiting.pop(link)
         size, payloads = wire.SERIAL.size, joins.values()
         serials = np.frombuffer(b"".join([payload[:size] for payload in payloads]), "<u4")
@@ -57,9 +56,9 @@ class Joins:
             members = self._relays.attach(link, list(joins), serials)
         except TallyhouseError as error:
             self._connections.reject(link, error)
-            return []
+            return {}
         self._connections.streams.open_carried(members)
-        return list(zip(members, repeat(HELLO), [payload[size:] for payload in payloads]))
+        return dict(zip(members, [payload[size:] for payload in payloads], strict=True))
 
     def _read(self, link: int, notes: Iterable[Note], left: dict[int, Cause], now: float) -> None:
         # The workers that a relay brings have been waiting for as long as its link may have.

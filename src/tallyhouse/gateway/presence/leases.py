@@ -16,6 +16,7 @@ wait. A worker that comes back takes out a new lease, and says which seats it st
 import math
 from collections import Counter, deque
 from enum import IntEnum, auto
+from itertools import repeat
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -98,7 +99,7 @@ class Leases:
         self._roster = roster
         self._serial = 0
         self._came_back = column("came_back")  # when each last did; infinite while it is silent
-        self._heard_again_at = np.zeros(len(roster.worker))  # on this connection, after a silence or a lag
+        self._heard_again_at = column("heard_again_at")  # on this connection, after a silence or a lag
         self._just_closed: list[_Party] = []
         self._forget_at: deque[tuple[float, list[int]]] = deque()  # the closings of these leases
         # Until when each is counted in `absent`.
@@ -168,7 +169,6 @@ class Leases:
         )
         self.silent_since = max(self.silent_since, self.stalled_until, silent_since)
         self.revived_at = max(self.revived_at, revived_at)
-        self._note_gaps(were_live - are_live, are_live - were_live, now)
         self._forget_closings(now)
         closed, in_grace = self._date_closings(now)
         missed_anew, self._missed_anew = self._missed_anew, set()
@@ -211,13 +211,6 @@ class Leases:
     def has_any_in_transit(self, now: float) -> bool:
         return any(mover.due >= now for mover in self.movers(now))
 
-    def _note_gaps(self, lost: set[int], regained: set[int], now: float) -> None:
-        for connection in map(connections_of, lost):
-            if self.of_connection[connection] in lost:
-                self._heard_again_at[connection] = math.inf
-        for connection in map(connections_of, regained):
-            self._heard_again_at[connection] = min(self._heard_again_at[connection], now)
-
     def _cause(self, party: _Party, now: float) -> Cause:
         cause = party.closing.cause
         return Cause.EXCUSED if cause is Cause.OWN and now < self.excuse_until else cause
@@ -230,8 +223,10 @@ class Leases:
             cause, kind, members = self._cause(party, now), party.kind, party.members
             closing = replace(party.closing, cause=cause)
             since = min(party.since, now)
-            least = math.inf if cause is Cause.DEATH else -math.inf  # one that has ended had all its tasks
-            closings = {lease: (max(had, least), since, closing) for lease, had, _, _, _ in members}
+            has_ended = cause is Cause.DEATH  # and so had all its tasks
+            closings = {
+                lease: (math.inf if has_ended else had, since, closing) for lease, had, _, _, _ in members
+            }
             self.closings |= closings
             self._forget_at.append((now + KEPT_S, list(closings)))
             closed.update(closings)
@@ -245,18 +240,22 @@ class Leases:
             if cause in self.absent and party.members and may_be_back:
                 self._absentees[cause].append((now + (RECONNECT_S if cause is Cause.OWN else KEPT_S), party))
                 self.absent[cause][kind] += len(party.members)
-            for _, _, worker, _, heard in members:
-                self._note_leaver(closing, kind, worker, heard if cause is Cause.SILENCE else since, now)
+            self._note_leavers(closing, kind, members, since, now)
         return closed, in_grace
 
-    def _note_leaver(self, closing: Closing, kind: Kind, worker: int, since: float, now: float) -> None:
-        """It is kept for twice the patience, whose clock may stand still meanwhile."""
+    def _note_leavers(
+        self, closing: Closing, kind: Kind, gone: list[_Gone], since: float, now: float
+    ) -> None:
+        """They are kept for twice the patience, whose clock may stand still meanwhile."""
+        _, _, workers, _, heard = zip(*gone, strict=True)
         if closing.cause is Cause.DEATH or closing.is_draining:
-            self.leavers.discard(worker, kind)
+            self.leavers.discard(workers, kind)
             return
         has_hung_up = closing.is_own and closing.cause is not Cause.EXCUSED
         kept_s = LONGEST_GRACE_S if has_hung_up else 2 * self.leavers.patience + KEPT_S
-        self.leavers.add(worker, kind, since, now + kept_s)
+        self.leavers.add(
+            workers, kind, heard if closing.cause is Cause.SILENCE else repeat(since), now + kept_s
+        )
 
     def _forget_closings(self, now: float) -> None:
         self.leavers.tidy(now)

@@ -1,14 +1,16 @@
 """Workers whose connections have closed, and that may be alive: see rounds/leading/presence/missing.py."""
 
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from itertools import repeat
+
+from msgspec import Struct
 
 from tallyhouse.gateway.presence.roster import Kind, meets
 from tallyhouse.model.job import Need
 from tallyhouse.timers import BEAT_S
 
 
-class _Leaver(NamedTuple):
+class _Leaver(Struct, frozen=True, gc=False):
     since: float  # when it went out of reach
     until: float
 
@@ -19,12 +21,14 @@ class Leavers:
         self.by_kind: dict[Kind, dict[int, _Leaver]] = {}  # and then by id
         self._tidied_at = 0.0
 
-    def add(self, worker: int, kind: Kind, since: float, until: float) -> None:
-        """In place of any earlier leaving."""
-        self.by_kind.setdefault(kind, {})[worker] = _Leaver(since, until)
+    def add(self, workers: Iterable[int], kind: Kind, since: Iterable[float], until: float) -> None:
+        """In place of any earlier leavings."""
+        leavers = map(_Leaver, since, repeat(until))
+        self.by_kind.setdefault(kind, {}).update(zip(workers, leavers, strict=False))
 
-    def discard(self, worker: int, kind: Kind) -> None:
-        self.by_kind.get(kind, {}).pop(worker, None)
+    def discard(self, workers: Iterable[int], kind: Kind) -> None:
+        for worker in workers if (alike := self.by_kind.get(kind, {})) else ():
+            alike.pop(worker, None)
 
     def count(self, need: Need) -> int:
         return sum(map(len, self._meeting(need)))

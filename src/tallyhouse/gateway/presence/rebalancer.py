@@ -83,6 +83,9 @@ class Rebalancer:
         self._looked = now
         if self._moves_due < 1:
             return
+        if not (self._connections.shut or self._may_move_any):
+            self._moves_due %= 1
+            return
         movable = true_at(roster.worker[: roster.top] != 0)
         if not self._connections.shut:
             movable = movable[roster.able()[movable]]
@@ -98,6 +101,13 @@ class Rebalancer:
                 self._connections.move(connection, self._pick_target(), now)
                 self._moves_due -= 1
         self._moves_due = min(self._moves_due, self._moves_due % 1)
+
+    @property
+    def _may_move_any(self) -> bool:
+        """A lead over a sibling can last, where no relay is worth moving for it."""
+        workers = len(self._roster.hellos)
+        is_small_lead = self._node in self._targets and self._lead < SIBLING_RELAY_LEAD * workers
+        return workers > self._relays.carried or not is_small_lead
 
     def _compare_nodes(self, totals: dict[str, int]) -> float:
         """Picks the targets, and returns the share of this node's workers that should go to them."""

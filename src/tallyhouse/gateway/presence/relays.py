@@ -109,6 +109,7 @@ class Relays:
         self._numbers, self._roster, self._tickets, self._stalls = numbers, roster, tickets, stalls
         self._link_numbers = Numbers(min(limits.RELAY_LINKS + 1, numbers.limit))
         self._links = np.zeros(self._link_numbers.limit, LINK)
+        self._has_arrived = self._links["has_arrived"]
         self._members = np.zeros((self._link_numbers.limit, limits.RELAY_WORKERS + 1), "u2")
         self._deserted_at = np.full(len(self._links), -math.inf)  # when each had last been silent for long
         self._outboxes = [bytearray()]
@@ -161,7 +162,7 @@ class Relays:
 
     def has_arrived(self, connection: int) -> bool:
         """If so, a worker that joins through this link sends nothing more until it is welcomed."""
-        return bool(self._links["has_arrived"][self._link_at[connection]])
+        return bool(self._has_arrived.item(self._link_at.item(connection)))
 
     def lost_since(self, connection: int) -> float:
         """When a link that has closed began to be missed."""

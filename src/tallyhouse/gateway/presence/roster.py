@@ -3,7 +3,7 @@
 import math
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from functools import lru_cache
 from itertools import groupby, islice
 from typing import NamedTuple
 
@@ -12,7 +12,7 @@ import numpy as np
 from tallyhouse.config.tokens import team_of
 from tallyhouse.gateway.presence import _scans
 from tallyhouse.gateway.presence.backlog import Backlog
-from tallyhouse.gateway.presence.hellos import kind_of
+from tallyhouse.gateway.presence.hellos import Crowd, kind_of, runs_of
 from tallyhouse.gateway.seating.benching import Benching
 from tallyhouse.gateway.seating.claims import Claims
 from tallyhouse.gateway.seating.ring import Ring
@@ -41,7 +41,13 @@ class Kind(NamedTuple):
     @classmethod
     def of(cls, hello: Hello) -> "Kind":
         takes_sources = hello.notes and hello.up_to >= SOURCE_PROTOCOL
-        return cls(tuple(hello.handlers), tuple(hello.tags), team_of(hello.token), takes_sources)
+        return _shared(cls(tuple(hello.handlers), tuple(hello.tags), team_of(hello.token), takes_sources))
+
+
+@lru_cache(maxsize=256)
+def _shared(kind: Kind) -> Kind:
+    """One object for those that are equal, which then compare at once."""
+    return kind
 
 
 class Roster:
@@ -49,8 +55,8 @@ class Roster:
 
     def __init__(self, size: int) -> None:
         self.top = 1  # no connection number from here up has been used
-        self.hellos: dict[int, Hello] = {}
-        self.names = [""] * size  # theirs again, which a new leader is told all at once
+        self.hellos: dict[int, Hello] = {}  # as in `Crowd`
+        self.names = [""] * size
         self.kinds: dict[int, Kind] = {}
         self.connection_of: dict[int, int] = {}  # by worker id
         self.backlog = Backlog(self.connection_of)
@@ -98,28 +104,27 @@ class Roster:
         self._last_pool = 0
         self.joined: set[Kind] = set()  # since the supply's counter last took them
 
-    def join(self, arrivals: dict[int, tuple[int, Hello]], now: float) -> None:
-        """Each worker's id and hello, by connection. A relay that switches here brings hundreds at once."""
-        connections = np.fromiter(arrivals, np.intp, len(arrivals))
-        workers, hellos = zip(*arrivals.values(), strict=True)
-        self.hellos.update(zip(arrivals, hellos, strict=True))
-        self.connection_of.update(zip(workers, arrivals, strict=True))
-        self.backlog.workers.difference_update(workers)
+    def join(self, crowd: Crowd, connections: Column, workers: list[int], now: float) -> None:
+        """With its connections as a column, and its ids. A relay that switches here brings hundreds."""
+        self.hellos.update(zip(crowd.connections, crowd.hellos, strict=True))
+        self.connection_of.update(zip(workers, crowd.connections, strict=True))
+        if self.backlog.workers:
+            self.backlog.workers.difference_update(workers)
         self.worker[connections] = array("Q", workers)
-        for connection, hello in zip(arrivals, hellos, strict=True):
-            self.names[connection] = hello.name
+        for connection, name in zip(crowd.connections, crowd.names, strict=True):
+            self.names[connection] = name
+        hellos, sizes = runs_of(crowd.hellos)
         by_kind: dict[Kind, list[int]] = defaultdict(list)
-        numbers = iter(arrivals)
-        for _, run in groupby(hellos, kind_of):
-            alike = list(run)
-            by_kind[Kind.of(alike[0])] += islice(numbers, len(alike))
-        self._place_in_zones(arrivals, hellos)
-        slots, busy = [hello.slots for hello in hellos], np.array([hello.busy for hello in hellos])
-        all_extras = [3 if hello.notes else 2 if hello.once else hello.keys for hello in hellos]
-        has_returned = np.array([hello.identity != b"" for hello in hellos])
-        self.top = max(self.top, max(arrivals) + 1)
-        self.capacity[connections], self.extras[connections] = slots, all_extras
-        self._takes_several[connections] = [each.notes and each.up_to >= SEATS_PROTOCOL for each in hellos]
+        numbers = iter(crowd.connections)
+        for _, run in groupby(zip(hellos, sizes, strict=True), lambda each: kind_of(each[0])):
+            alike, theirs = zip(*run, strict=True)
+            by_kind[Kind.of(alike[0])] += islice(numbers, sum(theirs))
+        self._place_in_zones(crowd)
+        slots, extras, takes_several = np.array(list(map(_abilities, hellos))).repeat(sizes, axis=0).T
+        self.capacity[connections], self.extras[connections] = slots, extras
+        self._takes_several[connections] = takes_several
+        busy, has_returned = np.array(crowd.busy), np.fromiter(map(bool, crowd.identities), bool)
+        self.top = max(self.top, int(connections.max()) + 1)
         self.given[connections] = self.brought[connections] = self.received[connections] = busy
         self.done[connections] = self.leaving[connections] = self.moving[connections] = 0
         self.detector.heard[connections], self.has_returned[connections] = now, has_returned
@@ -237,13 +242,13 @@ class Roster:
             theirs.zones = {name: (up, down) for name, up, down in counts if up or down}
         for (team, number), cause in self.benching.causes.items():
             if self.live[number] and len(teams[team].benched) < BENCHED:
-                teams[team].benched.append((self.hellos[number].name, cause))
+                teams[team].benched.append((self.names[number], cause))
         census.teams = teams
 
-    def _place_in_zones(self, connections: Iterable[int], hellos: Iterable[Hello]) -> None:
+    def _place_in_zones(self, crowd: Crowd) -> None:
         by_zone: dict[str, list[int]] = defaultdict(list)
-        for connection, hello in zip(connections, hellos, strict=True):
-            by_zone[hello.zone].append(connection)
+        for connection, name in zip(crowd.connections, crowd.zones, strict=True):
+            by_zone[name].append(connection)
         columns = {name: np.array(members) for name, members in by_zone.items()}
         for members in columns.values():
             self.zone[members] = 0
@@ -262,6 +267,12 @@ class Roster:
         if number:
             self.zones[number] = name
         return number
+
+
+def _abilities(hello: Hello) -> tuple[int, int, bool]:
+    """Its `capacity` and `extras`, and whether it takes several seats of a round."""
+    extras = 3 if hello.notes else 2 if hello.once else hello.keys
+    return hello.slots, extras, hello.notes and hello.up_to >= SEATS_PROTOCOL
 
 
 def meets(worker: Kind, need: Need) -> bool:

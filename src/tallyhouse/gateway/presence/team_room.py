@@ -3,6 +3,8 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import lru_cache
+from itertools import groupby
 
 from tallyhouse import limits
 from tallyhouse.config.tokens import team_of
@@ -11,6 +13,11 @@ from tallyhouse.model.teams import has_little
 
 RESERVE = 1 / 15  # so a sixteenth of each limit
 KINDS = "connections", "open files", "links to relays"  # a relayed worker takes one, and a relay all three
+
+
+@lru_cache(maxsize=256)  # so that those that are alike share one, and compare quickly
+def _holder(token: str, kinds: int) -> tuple[str, tuple[str, ...]]:
+    return team_of(token), KINDS[:kinds]
 
 
 class TeamRoom:
@@ -23,7 +30,7 @@ class TeamRoom:
 
     def take(self, connection: int, token: str, is_relayed: bool = False, is_link: bool = False) -> None:
         """Raises Overloaded if the token's team has had its part."""
-        team, kinds = team_of(token), KINDS[: 1 if is_relayed else 2 + is_link]
+        team, kinds = holder = _holder(token, 1 if is_relayed else 2 + is_link)
         for kind in kinds:
             limit, total = self.most[kind] / (1 + RESERVE), self._totals[kind] + 1
             if total > limit and not has_little(self._held[team, kind] + 1, total, limit, RESERVE):
@@ -31,12 +38,12 @@ class TeamRoom:
                 raise Overloaded(
                     f"this gateway is near its limit on {kind}, and keeps the rest for other teams"
                 )
-        self._holders[connection] = team, kinds
+        self._holders[connection] = holder
         self._add(team, kinds, 1)
 
     def take_relayed(self, connections: list[int], token: str) -> bool:
         """For a relay's crowd. It takes none, and returns False, if they would come near the limit."""
-        holder, kind = (team_of(token), KINDS[:1]), KINDS[0]
+        holder, kind = _holder(token, 1), KINDS[0]
         if self._totals[kind] + len(connections) > self.most[kind] / (1 + RESERVE):
             return False
         self._holders.update(dict.fromkeys(connections, holder))
@@ -45,8 +52,8 @@ class TeamRoom:
 
     def give_back(self, connections: Iterable[int]) -> None:
         holders = map(self._holders.pop, filter(self._holders.__contains__, connections))
-        for holder, count in Counter(holders).items():
-            self._add(*holder, -count)
+        for holder, run in groupby(holders):
+            self._add(*holder, -len(list(run)))
 
     def _add(self, team: str, kinds: tuple[str, ...], count: int) -> None:
         for kind in kinds:

@@ -7,7 +7,6 @@ is sent away if a large frame is slow to arrive. One that lives comes back, and 
 import numpy as np
 
 from tallyhouse.errors import Unavailable
-from tallyhouse.gateway.presence.relays import Relays
 from tallyhouse.gateway.presence.roster import Roster
 from tallyhouse.timers import BEAT_S
 from tallyhouse.wire.columns import Column
@@ -24,19 +23,18 @@ TOO_SLOW = (
 
 
 class Uploads:
-    def __init__(self, roster: Roster, relays: Relays) -> None:
+    def __init__(self, roster: Roster) -> None:
         size = len(roster.worker)
         self.is_paced = np.zeros(size, bool)
-        self._roster, self._relays = roster, relays
+        self._roster = roster
         self._read = np.zeros(size, "i8")  # since its welcome
         self._due = np.zeros(size, "i8")  # the count at which it is next told
         self._unpaced: dict[int, tuple[float, float]] = {}  # how long each such frame has taken, and by when
 
-    def open(self, connections: Column) -> None:
-        """For workers that have just joined the roster."""
-        asked = [self._roster.hellos[each].up_to >= PACED_PROTOCOL for each in connections.tolist()]
-        self.is_paced[connections] = ~self._relays.is_relayed[connections] & asked
-        self._read[connections], self._due[connections] = 0, 1
+    def open(self, connection: int) -> None:
+        """For a direct worker that has just joined the roster."""
+        self.is_paced[connection] = self._roster.hellos[connection].up_to >= PACED_PROTOCOL
+        self._read[connection], self._due[connection] = 0, 1
 
     def close(self, connections: Column) -> None:
         self.is_paced[connections] = False

@@ -1,5 +1,7 @@
 """Many connections' byte streams, of which only a frame that is cut short is ever held."""
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from tallyhouse import limits
@@ -43,11 +45,14 @@ class Streams:
         self._trusted.add(connection)
         self.between_frames[connection] = not splitter.rest
 
-    def close(self, connection: int) -> None:
-        del self._splitters[connection]
-        self._trusted.discard(connection)
-        self._room_bytes += self._partial.pop(connection, 0)
-        self.between_frames[connection] = False
+    def close_all(self, connections: Iterable[int]) -> list[int]:
+        """Returns those that were open, each once."""
+        closed = [each for each in connections if self._splitters.pop(each, None) is not None]
+        self._trusted.difference_update(closed)
+        for connection in filter(self._partial.__contains__, closed):
+            self._room_bytes += self._partial.pop(connection)
+        self.between_frames.put(closed, False)
+        return closed
 
     def unfinished_bytes(self, connection: int) -> int:
         """The size of the frame that it is in the middle of, as its header gives it. Otherwise 0."""
