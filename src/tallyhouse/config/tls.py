@@ -96,7 +96,8 @@ def renewable_server(cert: Path, key: Path) -> Renewable:
     """Each handshake switches to the newest context, so listeners made earlier are renewed too."""
 
     def switch(connection: ssl.SSLObject | ssl.SSLSocket, name: str | None, old: object) -> None:
-        connection.context = renewable.current()
+        if (newest := renewable.current()) is not old:  # a switch copies the certificate and the key
+            connection.context = newest
 
     def build() -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
