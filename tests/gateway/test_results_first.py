@@ -5,8 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from tallyhouse.gateway.seating import supply
+from tallyhouse.wire.mesh import Update
 from tallyhouse.worker import results
-from tests.gateway.bench import TICK_S, Bench
+from tests.gateway.bench import SHARD, TICK_S, Bench
 
 
 def counts_with_results(bench, meanwhile=lambda: None):
@@ -47,3 +48,15 @@ def test_a_worker_that_has_come_is_counted_with_them():
 def test_a_shard_that_gathers_gets_both_in_one_report():
     bench = Bench(slots=64)
     assert counts_with_results(bench, lambda: bench.update(pace=0.024))[0] == 1
+
+
+def test_at_a_tick_the_shard_that_has_results_is_told_first():
+    bench, idle = Bench(), SHARD + 1
+    bench.gateway.update(idle, Update((1, 1), start=[], clock=bench.now), bench.now)
+    bench.gateway._awake = dict(reversed(bench.gateway._awake.items()))
+    (slot, task), *_ = bench.ask(1, 3).items()
+    bench.update(tick=bench.now)
+    bench.gateway.update(idle, Update((1, 1), 2, clock=bench.now, tick=bench.now), bench.now)
+    bench.workers[slot].finish(task, results.of_value(1), bench.now)
+    bench.receive(slot, bench.workers[slot].flush(bench.now))
+    assert [shard for shard, _ in bench.gateway.step(bench.now)] == [SHARD, idle]

@@ -17,7 +17,7 @@ def sort_into_lanes(
     open. A job has the same lane in both. A row with a blob cannot wait.
     """
 
-def rounds_of(rows: Column, /) -> tuple[list[int], bytes]:
+def rounds_of(rows: Column | bytes, /) -> tuple[list[int], bytes]:
     """Their keys, each once and in the order met, and each row's place among them in 64 bits."""
 
 def find_absent(table: Table, rows: Column, /) -> bytes:

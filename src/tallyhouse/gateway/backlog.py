@@ -36,6 +36,8 @@ class Backlog:
         return self._bytes
 
     def fresh_and_late_bytes(self, open_rounds: Container[int]) -> tuple[int, int]:
+        if not self._bytes:
+            return 0, 0
         fresh = sum(size for key, size in self._bytes.items() if key in open_rounds)
         return fresh, self.bytes - fresh
 

@@ -69,7 +69,7 @@ class SeatAssignments:
     @property
     def joining_since(self) -> float:
         """When the first worker came whose seats have yet to be adopted."""
-        return min([self._came, *(came for *_, came in self._adopting)])
+        return min(self._came, *(came for _, came in self._adopting)) if self._adopting else self._came
 
     @property
     def has_unreported(self) -> bool:
@@ -266,7 +266,8 @@ class SeatAssignments:
             self._adopt_gathered(now)
         elif self._adopting:
             self._adopt_some(now)
-        again = self._register.report_again
+        if not (again := self._register.report_again):
+            return
         for round_, _ in list(itertools.takewhile(lambda item: item[1] <= now, again.items())):
             del again[round_]
             round_.note_change()
