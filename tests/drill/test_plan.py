@@ -117,9 +117,9 @@ def test_workers_and_the_audit_draw_the_same_values():
     assert len(set(column.tolist())) == len(seats)
 
 
-def test_jobs_of_one_kind_close_for_good():
+def test_jobs_of_one_kind_are_paused_until_the_end():
     loaded = scenario.load(SCENARIOS / "one-busy-job.toml")
-    plan = Plan(replace(loaded, events=[scenario.CloseJobs(at_s=20, fraction=0.8, kind=1)]))
-    closed = [job for job in plan.jobs if job.closes == 20]
-    assert len(closed) == 24 and {job.kind for job in closed} == {loaded.jobs[1]}
+    plan = Plan(replace(loaded, events=[scenario.PauseJobs(at_s=20, fraction=0.8, kind=1)]))
+    paused = [job for job in plan.jobs if (job.closes, job.lingers_s) == (20, plan.end - 20)]
+    assert len(paused) == 24 and {job.kind for job in paused} == {loaded.jobs[1]}
     assert len(plan.jobs) == plan.founding_jobs

@@ -2,7 +2,7 @@
 
     python tools/storm/pushed.py scenarios/storm.toml --scale 2 > twice.toml
 
-Four fifths of the busy jobs close, and the rest go on, so `recovery_ms_max` covers the end of the overload.
+Four fifths of the busy jobs are paused, and the rest go on, so `recovery_ms_max` covers the end of the overload.
 """
 
 from pathlib import Path
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tallyhouse.drill import scenario as scenarios
 
-CLOSING = 0.8
+PAUSED = 0.8
 CALM_S = 10.0
 IDLE_EVERY_S = 3600.0
 
@@ -24,7 +24,7 @@ def pushed(scenario, scale, haste):
     first, *others = scenario.jobs
     kinds = [replace(first, every_s=first.every_s / haste), *others]
     busy = [index for index, kind in enumerate(kinds) if kind.every_s < IDLE_EVERY_S]
-    fall = [scenarios.CloseJobs(at_s=scenario.duration_s, fraction=CLOSING, kind=index) for index in busy]
+    fall = [scenarios.PauseJobs(at_s=scenario.duration_s, fraction=PAUSED, kind=index) for index in busy]
     longer_s = scenario.duration_s + CALM_S
     return replace(scenario, jobs=kinds, events=scenario.events + fall, duration_s=longer_s, expect={})
 

@@ -103,6 +103,7 @@ class JobRun:
         with self.noting_errors():
             if self._kind.every_s:
                 await handle.pause()
+            await clock.until(self._job.closes + self._job.lingers_s)
             while not await self._try_closing(handle):
                 await handle.cancel()  # the inputs that its skipped starts left queued
 

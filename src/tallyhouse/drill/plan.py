@@ -51,6 +51,7 @@ class PlannedJob(NamedTuple):
     fanout: int
     first: float  # its first round's scheduled start
     closes: float
+    lingers_s: float = 0.0  # for which it is only paused then, since closing cancels its queue, which is work
 
 
 class Plan:
@@ -115,8 +116,8 @@ class Plan:
                 self._stall(event)
             case keys.ReplaceJobs():
                 self._replace_jobs(event)
-            case keys.CloseJobs():
-                self._close_jobs(event)
+            case keys.PauseJobs():
+                self._pause_jobs(event)
 
     def _machines_of(self, workers: Numbers) -> list[int]:
         machines: list[int] = np.unique(self.workers["machine"][workers]).tolist()
@@ -217,11 +218,12 @@ class Plan:
         for index in self._some(len(readers), event.fraction):
             self.stalls.setdefault(readers[index], []).append((event.at_s, event.at_s + event.for_s))
 
-    def _close_jobs(self, event: keys.CloseJobs) -> None:
+    def _pause_jobs(self, event: keys.PauseJobs) -> None:
         kind = self.scenario.jobs[event.kind]
         running = [job for job in self.jobs if job.kind is kind and job.closes == self.end]
         for index in self._some(len(running), event.fraction):
-            self.jobs[running[index].number] = running[index]._replace(closes=event.at_s)
+            job = running[index]
+            self.jobs[job.number] = job._replace(closes=event.at_s, lingers_s=self.end - event.at_s)
 
     def _replace_jobs(self, event: keys.ReplaceJobs) -> None:
         """A successor takes up the old job's schedule."""

@@ -214,7 +214,7 @@ class ReplaceJobs(Event, frozen=True, tag="replace_jobs"):
     over_s: Seconds = 0
 
 
-class CloseJobs(Event, frozen=True, tag="close_jobs"):
+class PauseJobs(Event, frozen=True, tag="pause_jobs"):
     """The load falls, so `recovery_ms_max` shows how long an overload outlasts it."""
 
     fraction: Share
@@ -224,7 +224,7 @@ class CloseJobs(Event, frozen=True, tag="close_jobs"):
 AnyEvent = (
     KillWorkers | AddWorkers | PauseWorkers | MuteHeartbeats | PartitionWorkers | SlowWorkers
     | KillNode | PauseNode | IsolateNode | RestartNode | StarveNode | KillRelays | PauseRelays
-    | StallReaders | ReplaceJobs | CloseJobs
+    | StallReaders | ReplaceJobs | PauseJobs
 )  # fmt: skip
 
 
@@ -325,7 +325,7 @@ def _check_event(scenario: Scenario, event: AnyEvent, where: str) -> None:
         raise Invalid(
             f"`{where}.pool` is {event.pool}, but pools count from 0 and there are {len(scenario.workers)}"
         )
-    if isinstance(event, CloseJobs) and event.kind >= len(scenario.jobs):
+    if isinstance(event, PauseJobs) and event.kind >= len(scenario.jobs):
         raise Invalid(
             f"`{where}.kind` is {event.kind}, but kinds count from 0 and there are {len(scenario.jobs)}"
         )
