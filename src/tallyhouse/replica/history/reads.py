@@ -34,6 +34,8 @@ PAGE_SEALS = 4096
 PAGE_BYTES = 2 * limits.MIB
 PAGE_NAMES = 20_000
 RECALL_ROUNDS = 48  # in one read, since each read waits for a turn of a loop that may be overloaded
+FEW_JOBS = 256  # that are waited for. More are not compared after every entry,
+JOB_REST_S = 20e-6  # but with this long between, for each
 
 Woken = list[SealRecord] | Seals  # the seals that woke a reader, or its whole reply
 
@@ -45,6 +47,7 @@ class Reads:
         self._waiting: dict[int, dict[asyncio.Future[Woken], ReadSeals]] = {}
         self._counts: dict[int, tuple[int, int]] = {}  # of those jobs, as their waits began
         self._trace: int | None = None  # the machine's, when those were last compared
+        self._is_resting = False
         # By epoch and job: how many were short, and the latest of them.
         self._shorts: dict[tuple[int, int], tuple[int, int]] = {}
 
@@ -72,14 +75,21 @@ class Reads:
         return bool(readers)
 
     def _wake_changed(self) -> None:
-        """Only an entry changes a job's counts, and most steps apply none."""
+        """Only an entry changes a job's counts, and most steps apply none. A seal's readers do not wait here."""
         shard = self._shard
-        if shard.leader and shard.machine.trace == self._trace:
+        if shard.leader and (self._is_resting or shard.machine.trace == self._trace):
             return
         self._trace = shard.machine.trace
         for job_id, counts in list(self._counts.items()):
             if not shard.leader or job_id not in self._waiting or self._counts_of(job_id) != counts:
                 self.wake(job_id)
+        if len(self._counts) > FEW_JOBS:
+            self._is_resting = True
+            asyncio.get_running_loop().call_later(JOB_REST_S * len(self._counts), self._end_rest)
+
+    def _end_rest(self) -> None:
+        self._is_resting = False
+        self._wake_changed()
 
     def wake(self, job_id: int, seals: list[SealRecord] | None = None) -> None:
         self._counts.pop(job_id, None)
