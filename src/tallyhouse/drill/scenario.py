@@ -215,8 +215,6 @@ class ReplaceJobs(Event, frozen=True, tag="replace_jobs"):
 
 
 class PauseJobs(Event, frozen=True, tag="pause_jobs"):
-    """The load falls, so `recovery_ms_max` shows how long an overload outlasts it."""
-
     fraction: Share
     kind: Count = 0
 
