@@ -5,7 +5,7 @@
     python tools/storm/pushed.py scenarios/many-slow-rounds.toml --scale 2 > twice.toml
 
 **How it showed.** At 2,000 rounds a second, two runs had 18,621 and 9,522 seals that came over a second past their deadline of 45 s, the worst by 15 s. At 1,400 there were 720.
-Under 15% of the starts were skipped for the first 40 s, and then up to all of them. One failover took 12 s. Starts were still skipped 14 s after the load had fallen to a fifth, where promise 3 allows 5. Nothing was lost.
+Under a fifth of the starts were skipped for the first 40 s, and then up to all of them. One failover took 12 s. Starts were still skipped 14 s after the load had fallen to a fifth, where promise 3 allows 5. Nothing was lost.
 
 **Cause, as far as it is known.** Each leader's core is full, with about five entries a second, of 110 to 190 ms. Of the replicas' 4.5 cores, the meter gave 0.90 to history's threads, 0.72 to `Machine.apply`, 0.40 to dealing new rounds and 0.51 to looking at open ones.
 

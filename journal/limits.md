@@ -17,7 +17,7 @@ All on 0.9.0 (b94ee5f1), with TLS and `init`'s three shards unless a row says ot
 | Along | The most that kept every promise | What ran out | Past that |
 | --- | --- | --- | --- |
 | Results a second | 1.0 million, from 80,000 workers | Each leader's one core, while 2 to 4 of each node's cores idled | At 1.45 million, about 2,000 late seals. Jobs for more are refused. |
-| The same, with 6 shards | 1.0 million, with p99 1,252 ms and not 2,370 | At 2 million, the nodes: 6.8 of 8 cores on average | 152 late seals at 1.45 million, and 3,706 at 2 million |
+| The same, with 6 shards | 1.0 million, with p99 1,252 ms and not 2,370 | At 2 million, the nodes: the two that were never struck used 6.8 of 8 cores | 152 late seals at 1.45 million, and 3,706 at 2 million |
 | Relays | 8,000 | The gateways, at 0.9 of a core each or more in a fault, and the tunnels | At 13,334, 483 late seals and 54% skipped |
 | Open rounds | 25,000, at 1,000 rounds a second. With 6 shards, 35,000. | The leader's core | At 1.4 times, 720 late seals. At twice, up to 18,621, by up to 15 s. |
 | One job | 300,000 results a second, beside 600 idle jobs | Its leader's core | At twice, 10 late seals and 14% skipped |
@@ -64,7 +64,7 @@ Nodes that were held to fewer cores had their tunnels, which take 0.3 to 0.7 of 
 | `storm`, 2 cores | 3 | 913, 2,281 | 0.3% | 0 | 0 | 0 | 473 | 4.2 |
 | `storm`, 1 core, three times | 3 | 1,949 to 2,383 | 37 to 45% | 1.5 to 6.5% | **218; 261; 296** | **86; 411; 236** | 1,123 to 1,753 | 2.6 to 2.7 |
 
-A p99 is left out where over 1% of the starts were skipped. With 2 cores, `storm-machines` skipped four starts 4.5 to 5.1 s after its last fault, which the audit counts as broken. The last run on 1 core also had two live counts that were 7,000 short.
+A p99 is left out where over 1% of the starts were skipped. With 2 cores, `storm-machines` skipped four starts 4.5 to 5.1 s after its last fault, which the audit counts as broken. The last run on 1 core also had two live counts that were 7,000 short. The first two of `one-busy-job` left 11 and 13 results of their last two seconds with no outcome.
 With 8,000 relays and more, the relays' own processes lagged by over 60 ms at p99, so those times are rough. Two more metered runs gave only profiles, and one run was lost because its workers were given too little time to join.
 
 **The metered run at 2.9 times left 535,062 results with no outcome when it ended,** some of them sent 65 s before. The other two left none. Its leaders were still looking up old outcomes, with 0.3 of a core. Whether they would all have come is not known.
