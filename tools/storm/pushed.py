@@ -2,7 +2,7 @@
 
     python tools/storm/pushed.py scenarios/storm.toml --scale 2 > twice.toml
 
-Four fifths of the busy jobs are paused, and the rest go on, so the drill's `--rounds` show when the overload ends.
+Four fifths of the busy jobs are then paused. The drill's `--rounds` show when the rest are back on time.
 """
 
 from pathlib import Path
