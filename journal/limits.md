@@ -7,8 +7,9 @@ On one 32-core host the fleet, its relays and the nodes share the cores, so past
 1. On three nodes of 8 cores, what is the most that keeps every promise through the storm's faults: in results a second, relays, open rounds, and one job's load? What runs out?
 2. How few cores do the nodes need?
 3. At twice each limit, is new work shed and nothing lost, and is service back within 5 s of the load's falling?
+4. Does the fix of bug 3301 end the late seals, and does it shed where there was no need?
 
-They took five groups side by side, on 38 machines of 8 cores, for 32 minutes.
+The first three took five groups side by side, on 38 machines of 8 cores, for 32 minutes. The last took four groups, for a few minutes.
 
 ## The answers
 

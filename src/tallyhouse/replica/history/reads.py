@@ -75,7 +75,7 @@ class Reads:
         return bool(readers)
 
     def _wake_changed(self) -> None:
-        """Only an entry changes a job's counts, and most steps apply none. A seal's readers do not wait here."""
+        """Only an entry changes a job's counts, and most steps apply none."""
         shard = self._shard
         if shard.leader and (self._is_resting or shard.machine.trace == self._trace):
             return
