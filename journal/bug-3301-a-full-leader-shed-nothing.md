@@ -22,8 +22,8 @@ Answers rose from 0.9 s to 4 s over eight seconds before the first start was ski
 
 | In that model, over 30 s | `partial` or `short` | The slowest round | Starts skipped |
 | --- | --- | --- | --- |
-| Before | 947 | 2.5 s | 253 |
-| After | 0 | 2.3 s | 609 |
+| Before | 954 | 2.5 s | 253 |
+| After | 0 | 2.3 s | 585 |
 
 A third past capacity, both shed, since commits then grow quickly enough to show. The model's leader has no CPU of its own to starve, and is never deposed.
 
