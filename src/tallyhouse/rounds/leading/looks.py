@@ -10,8 +10,8 @@ the shard's shortest deadline, and none of an overdue round's wait.
 
 import heapq
 import math
-from collections import OrderedDict
-from collections.abc import Iterable
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
 from tallyhouse.wire.mesh import job_of
@@ -135,6 +135,16 @@ class Looks:
         key = self._next_of(job)
         self.discard(key)
         return key
+
+    def take_overdue(self, is_overdue: Callable[[int], bool]) -> Iterator[int]:
+        """Only the jobs that have such rounds take turns, and they keep their places for `take`."""
+        jobs = deque(self._urgent)
+        while jobs:
+            if (keys := self._urgent.get(job := jobs.popleft())) and is_overdue(key := next(iter(keys))):
+                self._urgent[job] = self._urgent.pop(job)  # it goes last in the next entry
+                self.discard(key)
+                jobs.append(job)
+                yield key
 
     def _next_of(self, job: int) -> int:
         return next(iter(self._urgent.get(job) or self._keys[job]))
