@@ -32,6 +32,9 @@ It is left out where it could say less than the usual reply, or gains little:
 - A job with several seals in the entry, with rounds that settled early, that has ended, or that follows another. A result that replicas derive.
 - A leader that goes on unconfirmed.
 
+**Checks.** `tests/replica/test_seals_ahead.py` holds the followers still, and asks again after a seal, or loses the leader. With every entry taken as large, 240 fresh seeds of the system simulator broke no promise.
+They gave seals ahead 1,784 times and held 1,520 calls. 31 tests of faults on real processes passed that way too. But 12 seeds also passed with no call held, so only the direct test is known to guard that.
+
 ## What it gains by itself
 
 On and off in alternate seconds of one run, with 250 jobs on six crowded cores. The follower acknowledged first in both.
