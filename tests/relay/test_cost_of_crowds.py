@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.msgpack import encode
 
+from tallyhouse.gateway import intake
 from tallyhouse.wire import relay as wire
 from tallyhouse.wire.frames import frame
 from tests.relay.bench import LINK_HELLO, Machine, Node
@@ -16,19 +17,20 @@ def leaves(numbers):
     return b"".join(frame(wire.LEAVE, wire.CLOSED, number) for number in numbers)
 
 
-def linked():
+def linked(links=1, first=STATE_OF_WORKERS):
     node = Node()
-    node.links[link := node.gateway.numbers.take()] = "relay"
-    node.gateway.connections.connect(link, node.now)
-    for data in frame(wire.LINK, encode(LINK_HELLO)), STATE_OF_WORKERS:
+    for _ in range(links):
+        node.links[link := node.gateway.numbers.take()] = "relay"
+        node.gateway.connections.connect(link, node.now)
+    for data in frame(wire.LINK, encode(LINK_HELLO)), first:
         send(node, data)
     return node
 
 
 def send(node, data):
-    """Returns the names of the functions in Python that the step called."""
-    [link], called = node.links, []
-    node.unread[link] = data
+    """On every link. Returns the names of the functions in Python that the step called."""
+    called = []
+    node.unread.update(dict.fromkeys(node.links if data else (), data))
     sys.setprofile(lambda frame, event, _: event == "call" and called.append(frame.f_code.co_qualname))
     try:
         node.turn(node.now + 0.02)
@@ -45,6 +47,15 @@ def test_a_crowd_costs_few_calls_for_each_worker():
         assert node.gateway.connections.greeted == size and not node.gateway.roster.hellos
     greeting, closing = ((more - fewer) / 40 for fewer, more in zip(*calls, strict=True))
     assert greeting < 2.5 and closing < 5.5
+
+
+def test_relays_whose_turns_come_in_one_step_are_greeted_together(monkeypatch):
+    for name, value in ("CROWD_JOINS", 4), ("STEP_JOINS", 12), ("JOINS_PER_S", 0):
+        monkeypatch.setattr(intake, name, value)
+    node = linked(links=9, first=b"")
+    for step, data in enumerate([joins(range(1, 5)) + STATE_OF_WORKERS, b"", b""], 1):
+        assert send(node, data).count("Connections.greet") == 1
+        assert node.gateway.connections.greeted == 12 * step
 
 
 def test_workers_that_leave_between_reports_are_closed_together():

@@ -207,11 +207,15 @@ class Intake:
         return Spans.of(others)
 
     def _take_turns(self, crowded: bool, now: float) -> None:
+        """As many links as the budget allows go together, since a greeting of few costs most for each."""
         while self._put_off and self._joins_left > 0:
-            link = next(iter(self._put_off))
-            frames = self._put_off.pop(link)
-            self._greet_within_budget([link], now)
-            self._take_from_relays(Spans.of([(link, bytes(frames))]), self._everyone, crowded, now)
+            frames, left = {}, self._joins_left
+            while self._put_off and left > 0:
+                link = next(iter(self._put_off))
+                frames[link] = bytes(self._put_off.pop(link))
+                left -= len(self._joins.waiting[link][1])
+            self._greet_within_budget(list(frames), now)
+            self._take_from_relays(Spans.of(frames.items()), self._everyone, crowded, now)
 
     def _route(
         self, sent: bytes, blobs: list[bytes], faults: dict[int, str], read_bytes: int, now: float

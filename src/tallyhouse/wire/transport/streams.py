@@ -49,9 +49,10 @@ class Streams:
         """Returns those that were open, each once."""
         closed = [each for each in connections if self._splitters.pop(each, None) is not None]
         self._trusted.difference_update(closed)
-        for connection in filter(self._partial.__contains__, closed):
-            self._room_bytes += self._partial.pop(connection)
-        self.between_frames.put(closed, False)
+        between_frames = self.between_frames.data  # which takes one item more quickly than the array
+        for connection in closed:
+            self._room_bytes += self._partial.pop(connection, 0)
+            between_frames[connection] = False
         return closed
 
     def unfinished_bytes(self, connection: int) -> int:
