@@ -31,7 +31,7 @@ Shares of the real recording's second of the kill, after the first change below.
 | The census | 6% |
 | Judging, news, the rest of the reports, and updates | 22% |
 
-**So free greetings would shorten the burst by under a fifth.** A greeting's own floor is its signature and three new objects, about 3 µs on this host, where it took 18.
+**So free greetings would shorten the burst by under a fifth.** A greeting's own floor is its signature and three new objects, by estimate 3 µs on this host, where it took 18.
 
 **The light fleet hid the closings.** It sends a relay's LEAVEs and JOINs in one run. A real relay mixes them with its rows and reports, and the pass over a link's bytes stopped at each change, to keep their order.
 So a healed partition's workers were closed a few at a time, each few at the whole cost of routing and closing.
@@ -91,12 +91,12 @@ That is 17 of the 33 ms by which `storm-machines` is slower when calm. The rest 
 
 - **A calm step is flat, and cold.** The interpreter is 55% of a gateway's process, the kernel 10%, libc 8%, NumPy 7%, TLS 5% and our own C 9%. A step runs about 3,400 lines, and no line has 6% of its time.
   Skipping a dozen empty loops gave most of the 7% above. Only [the whole step in C](gateway-table.md#what-was-not-built) would come near the roofline.
-- **With relays of 40,** reading, writing and TLS on their links took 0.65 core of the gateways', at about 20 µs for each read or write. That is [paid for each frame](direct-tls.md#the-floor).
-- **The drill's relays stall in the same burst.** In the second of the kill, each process of 11 relays ran for 0.3 to 0.7 s, and was late by 40 to 360 ms, on a crowded host. A sixth of that CPU was writes to workers, and about a fifth was accepting and closing sockets and trays.
+- **With relays of 40,** reading, writing and TLS on their links took 0.65 core of the gateways'. That is [paid for each frame](direct-tls.md#the-floor).
+- **The drill's relays stall in the same burst.** In the second of the kill, each process of 11 relays ran for 0.3 to 0.7 s, and was late by 40 to 360 ms, on a crowded host. A sixth of that CPU was writes to workers, and a seventh was accepting and closing sockets and trays.
   A relay on its own machine has an eleventh of it.
 - **Empty reports.** A gateway sends each shard that it has no part in 25 to 33 a second, since the leader must hear it every 40 ms. They are over half of all reports.
 
 ## Wrong guesses
 
-- That greetings were half of the burst. They are with the light fleet, whose rounds are hardly described.
+- That greetings were half of the burst. They nearly are with the light fleet, whose rounds are hardly described.
 - That the event loop held a small report back until the step had ended. It writes at once.
