@@ -150,7 +150,7 @@ class Connections:
             if count:
                 self.counters[name] += count
         self._roster.join(crowd, connections, workers, now)
-        came = np.full(len(workers), min(now, self.opened_until))
+        came = np.full(len(workers), min(now, self.opened_until), float)
         for place in true_at(~self._relays.is_relayed[connections]).tolist():
             connection = crowd.connections[place]
             came[place] = self._came.get(connection, came[place])
