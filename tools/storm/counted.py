@@ -26,6 +26,7 @@ from tallyhouse.gateway.core import Gateway
 from tallyhouse.gateway.seating.assignment import Assignment
 from tallyhouse.model.clock import ShardClock
 from tallyhouse.model.job import JobSpec
+from tallyhouse.rounds.leading.seating.attempts import Attempts
 from tallyhouse.rounds.leading.surroundings import Surroundings
 from tallyhouse.rounds.leading.tending import Tending
 from tallyhouse.rounds.shard import Shard
@@ -39,6 +40,7 @@ STEP_S = TICK_S / 4
 WARM_S = 7.0
 ELECTION_S = 0.15
 NODES = "abc"
+SLOW_S = 0.9
 
 report_of, update_of = Decoder(Report).decode, Decoder(Update).decode
 
@@ -182,11 +184,11 @@ class Storm:
         for name, update in shard.leader.updates(self.now):
             self.hosts[name].updates.append((number, encode(update), self.now))
 
-    def count(self, owner, name):
+    def count(self, owner, name, amount=lambda *_: 1):
         function = getattr(owner, name)
 
         def counted(*arguments):
-            self.counts[name] += 1
+            self.counts[name] += amount(*arguments)
             return function(*arguments)
 
         setattr(owner, name, counted)
@@ -203,10 +205,12 @@ def main(jobs, size, cost, profile):
     storm.start_jobs()
     storm.count(Assignment, "describe")
     storm.count(Tending, "_look")
+    storm.count(Attempts, "deal", lambda attempts, seats: (seats & ~attempts.unsent).bit_count())
     zero = storm.wave_at.value = storm.now + WARM_S - PERIOD_S
     storm.run_to(zero - 1)
     storm.cost = cost
-    print("second; leaders' and gateways' CPU, then longest step; descriptions, looks, seals; p50, most (ms)")
+    print("second; leaders' and gateways' CPU, then longest step; descriptions, looks, seats dealt again;")
+    print(f"seals, and those over {SLOW_S} s; p50, most (ms)")
     for second in range(-1, 12):
         for tally in storm.spent, storm.longest, storm.counts, storm.elapsed:
             tally.clear()
@@ -216,7 +220,8 @@ def main(jobs, size, cost, profile):
             storm.kill()
         storm.run_to(zero + second + 1)
         figures = [1000 * tally[role] for tally in (storm.spent, storm.longest) for role in profiles]
-        figures += storm.counts["describe"], storm.counts["_look"], len(storm.elapsed)
+        figures += storm.counts["describe"], storm.counts["_look"], storm.counts["deal"]
+        figures += len(storm.elapsed), sum(each > SLOW_S for each in storm.elapsed)
         figures += [*np.percentile(storm.elapsed or [0], [50, 100]) * 1000]
         print(*(f"{each:6.0f}" for each in (second, *figures)), flush=True)
     for each in profiles.values() if profile[1] else ():

@@ -29,6 +29,7 @@ RING = 1 << 20  # tasks in hand
 ERROR, FLOAT = b"ValueError: synthetic", 1
 SIGMA = math.log(5) / 2.3263  # so that p99 is five times the median
 TASK_S = 2.3  # from a task's arrival to its deadline
+NEVER = 1e9  # when a dead worker finishes. Its relay keeps its tasks.
 COUNTED = RESULTS, OUTCOMES, REPORTS, HURRIES = range(4)
 
 offer_of, welcome_of = Decoder(worker.Offer).decode, Decoder(worker.Welcome).decode
@@ -84,7 +85,7 @@ class Fleet:
         self.tickets = np.zeros(RING, "V22")
         # By worker.
         count, random = len(numbers) * size, self.rng.random
-        self.done, self.received = np.zeros((2, count), "i8")
+        self.done, self.received, self.unread = np.zeros((3, count), "i8")  # the last is of the dead's tasks
         self.joined, self.hurried = np.zeros((2, count))
         self.welcomed, self.spoke = np.zeros(count, bool), self.now - random(count) * 0.25
         self.slowness = np.where(random(count) < 0.05, 3.0, 1.0)
@@ -217,13 +218,15 @@ class Fleet:
         self.finish[rows] = np.where(self.welcomed[owners], start + took, np.inf)
         self.urgent[rows], self.lull[rows] = start + np.maximum(took, hold), took >= lull
         self.owner[rows], self.tickets[rows], self.born[rows] = owners, tickets, now
-        self.received += np.bincount(owners, minlength=len(self.done)) * self.welcomed
+        given = np.bincount(owners, minlength=len(self.done)) * self.welcomed
+        self.received += given
+        self.unread += given * (now + self.zero - self.wave_at.value >= self.dies)
 
     def end_tasks(self, is_audible, is_dead, now):
         """Those whose results are sent now, by worker. A worker speaks for an urgent one, or at its beat."""
         ended = np.flatnonzero(self.finish <= now)
         owners = self.owner[ended]
-        self.finish[ended[is_dead[owners]]] = np.inf
+        self.finish[ended[is_dead[owners]]] = NEVER
         is_urgent = (self.urgent[ended] <= now) & (
             ~self.lull[ended] | (self.born[ended] < self.hurried[owners])
         )
@@ -248,7 +251,7 @@ class Fleet:
         self.recent.append((rows, bounds))
         errors = np.bincount(owners[fails] // self.size, minlength=len(self.links)).tolist()
         flags = self.welcomed * (relay.WELCOMED | relay.READY | (self.spoke > now - 0.45) * relay.LIVE)
-        columns = self.done, self.received, np.clip((now - self.spoke) * 100, 0, 255), flags
+        columns = self.done, self.received - self.unread, np.clip((now - self.spoke) * 100, 0, 255), flags
         states = np.zeros((len(self.links), self.size + 1), STATE)
         for name, column in zip(STATE.names, columns, strict=True):
             states[name][:, 1:] = column.reshape(shape)

@@ -53,6 +53,7 @@ class Session:
     id: tuple[int, int]
     heard: float
     known_at: float  # it has told the leader all that it knew then
+    heard_before: float = -math.inf  # its last report
     slow_at: float = -math.inf  # when it last said that it is slow, and still serving its workers
     caught_up_at: float = 0.0  # no work was then waiting in it
     in_flight: deque[int] = field(default_factory=deque)  # the results in each report that awaits outcomes
@@ -214,7 +215,7 @@ class Session:
         return update
 
     def hear(self, report: Report, clock: float) -> None:
-        self.reports, self.heard = report.serial, clock
+        self.reports, self.heard_before, self.heard = report.serial, self.heard, clock
         self.known_at = max(self.known_at, min(clock, report.known_at))
         self.caught_up_at = max(self.caught_up_at, min(clock, report.caught_up_at))
         self.distance_s = min(self.distance_s, clock - self.caught_up_at)

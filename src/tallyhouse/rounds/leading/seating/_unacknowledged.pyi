@@ -4,10 +4,19 @@
 are packed bitmaps.
 """
 
+from tallyhouse.rounds.leading.seating.unacknowledged import Return
+
 def name(
-    recipients: bytearray, named: bytes, unsure: bytes, holders: bytes, clock: float, /
+    recipients: bytearray,
+    named: bytes,
+    unsure: bytes,
+    holders: bytes,
+    unheard: bytes,
+    session: int,
+    clock: float,
+    /,
 ) -> tuple[bytes, bytes]:
-    """Notes the first of the HOLDER rows for each unsure seat that is not named.
+    """Notes the first of the HOLDER rows for each unsure seat that is not named, and where it is unheard.
 
     Returns those seats, and the unsure ones for which a row has a second worker.
     """
@@ -16,13 +25,13 @@ def find_lost(
     recipients: bytearray,
     named: bytes,
     moved: bytes,
-    returns: dict[int, tuple[float, float]],
+    returns: dict[int, Return],
     began: float,
     slack_s: float,
     /,
-) -> tuple[bytes, bytes]:
+) -> tuple[bytes, bytes, bytes]:
     """The named seats that were moved, or whose workers came after `began`.
 
-    Then those of the latter whose return was reported no longer than the slack before they were missed.
-    `returns` has both times, by worker.
+    Then two parts of the latter, as in `Lost`. A task is surely lost only if the return was reported no
+    longer than the slack before it was missed. A worker has stayed if it came nowhere else after `began`.
     """

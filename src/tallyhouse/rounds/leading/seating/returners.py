@@ -9,8 +9,11 @@ depend on it, looks them up only before it deals a seat, or seals one as waiting
 
 A returner's last connection may have been half open, and have been sent tasks. Their seats are not silent.
 But a task that went down its new connection uses an attempt, as it would at any other worker.
+With a brief patience its seat is then silent too, like any other's. Every worker of a relay that changes its
+link is a returner, even one that is dead, and dealing all their seats again would put them back in the base.
 """
 
+import functools
 import itertools
 from collections import defaultdict, deque
 from typing import NamedTuple
@@ -21,8 +24,10 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.leading.open_rounds import OpenRound
 from tallyhouse.rounds.leading.presence.gateways import Session
 from tallyhouse.rounds.leading.seating.seat_table import SeatTable
+from tallyhouse.rounds.leading.seating.unacknowledged import Return
 from tallyhouse.rounds.replicated._sheet import RoundResults
 from tallyhouse.rounds.replicated.sheets import SEAT_OUTCOME
+from tallyhouse.timers import is_worth_logging
 from tallyhouse.wire.columns import Column, among
 from tallyhouse.wire.mesh import HOLDER, FillSeats, Report
 
@@ -38,15 +43,15 @@ class _Reported(NamedTuple):
     at: float
     session: Session
     workers: Column
+    heard_before: float  # its session
 
 
 class Returners:
     def __init__(self) -> None:
         self.serial = 0  # of the last report that named any
         self._reports: deque[_Reported] = deque(maxlen=KEPT_REPORTS)  # the newest first
-        self._returns: dict[int, tuple[float, float]] = {}  # when each worker last came, and was reported
-        self._came_to: dict[int, int] = {}  # and to which session
-        self._undated: list[tuple[_Reported, Column]] = []  # not yet in those, with when some of them came
+        self._returns: dict[int, Return] = {}  # by worker
+        self._undated: list[tuple[_Reported, Column]] = []  # not yet in that, with when some of them came
         self._merged: dict[int, list[tuple[Session, Column]]] = {}  # see `_reported_after`
         self._tidied_at = 0.0
 
@@ -55,28 +60,29 @@ class Returners:
         self.serial += 1
         self._merged.clear()
         workers = np.frombuffer(report.returners, "<u8")
-        reported = _Reported(self.serial, clock, session, workers)
+        reported = _Reported(self.serial, clock, session, workers, session.heard_before)
         self._reports.appendleft(reported)
         self._undated.append((reported, np.frombuffer(report.returned_at, "<f8") + report.clock_offset))
         if len(self._undated) > UNDATED_REPORTS:
             self._date(*self._undated.pop(0))
 
     def _date(self, reported: _Reported, came_at: Column) -> None:
-        workers, clock = reported.workers, reported.at
+        """Workers that came together share one `Return`, so a crowd costs little more than its ids."""
+        workers, clock, session = reported.workers.tolist(), reported.at, reported.session.number
         if clock > self._tidied_at + KEPT_S:
-            self._returns = {worker: at for worker, at in self._returns.items() if at[1] > clock - KEPT_S}
-            self._came_to = {worker: self._came_to[worker] for worker in self._returns}
+            kept = self._returns.items()
+            self._returns = {worker: each for worker, each in kept if each.reported > clock - KEPT_S}
             self._tidied_at = clock
-        came_to = dict.fromkeys(workers.tolist(), reported.session.number)
-        earlier = dict(zip(workers.tolist(), zip(came_at.tolist(), itertools.repeat(clock)), strict=False))
-        for worker in filter(self._returns.__contains__, list(earlier)):  # it may have gone elsewhere since
-            came, known = earlier[worker][0], self._returns[worker][0]
-            earlier[worker] = max(came, known), clock
-            if known > came:
-                came_to[worker] = self._came_to[worker]
-        self._came_to |= came_to
-        self._returns |= earlier
-        self._returns |= dict.fromkeys(workers[len(came_at) :].tolist(), (clock, clock))
+        times = came_at.tolist()
+        dated = {at: Return(at, clock, session, min(at, reported.heard_before)) for at in set(times)}
+        new = dict(zip(workers, map(dated.__getitem__, times), strict=False))
+        new |= dict.fromkeys(workers[len(times) :], Return(clock, clock, session, reported.heard_before))
+        again = list(filter(self._returns.__contains__, new))
+        merged = map(
+            functools.cache(Return.after), map(new.__getitem__, again), map(self._returns.__getitem__, again)
+        )
+        new |= dict(zip(again, merged, strict=True))
+        self._returns |= new
 
     def find_lost_tasks(self, table: SeatTable, started: float) -> None:
         """A worker that came long before it was missed may have been ended by the task after all."""
@@ -84,11 +90,9 @@ class Returners:
         if unacknowledged.seats:
             while self._undated:
                 self._date(*self._undated.pop(0))
-            began = started - HALF_OPEN_S
-            lost, surely = unacknowledged.lost(attempts.started, self._returns, began, HALF_OPEN_S)
-            if unjudged := surely & ~attempts.excused:
-                surely &= ~unacknowledged.on_last_connections(unjudged, self._returns, self._came_to)
-            table.never_arrived(lost, surely)
+            lost = unacknowledged.lost(attempts.started, self._returns, started - HALF_OPEN_S, HALF_OPEN_S)
+            silent = 0 if is_worth_logging(table.waits.patience) else lost.stayed
+            table.never_arrived(lost.maybe & ~silent, lost.surely)
 
     def counted_twice(self, clock: float) -> int:
         """At most so many workers are also live at their last gateway, which has not seen them go."""
