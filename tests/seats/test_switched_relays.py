@@ -130,3 +130,13 @@ def test_one_that_has_come_back_elsewhere_without_its_task_is_not_silent(bench_o
     bench.run(0.5)
     labels = bench.labels()
     assert labels.pop("silent") == len(others) and labels.keys() <= {"running", "waiting"}
+
+
+def test_tasks_that_a_killed_node_never_sent_go_out_as_soon_as_its_relays_have_come(bench_of):
+    bench = bench_of(fanout=SEATS // 4, patience=0.2, late="carry")
+    bench.nodes["a"].freeze()
+    bench.submit()
+    assert 0 < sum(len(machine.tickets) for machine in bench.machines) < SEATS // 4
+    kill_leaders_node(bench)
+    bench.run(0.15)
+    assert sum(len(machine.tickets) for machine in bench.machines) == SEATS // 4

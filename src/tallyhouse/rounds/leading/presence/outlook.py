@@ -32,6 +32,7 @@ class WayBack(NamedTuple):
     usually_by: float = -math.inf  # unless they have yet to find that theirs is silent
     surely_by: float = -math.inf
     is_slow: bool = False  # they have, and no relay will bring them sooner
+    some_by: float = math.inf  # relays have brought some seats of each round whose tasks they had
 
 
 class Outlook(NamedTuple):
