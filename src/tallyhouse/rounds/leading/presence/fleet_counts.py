@@ -13,6 +13,8 @@ from tallyhouse.rounds.leading.seating.labels import Labels
 from tallyhouse.wire.mesh import IDLE_BEAT_S, SeatSupply, Supply
 
 _LIVE, _ABLE, _STAYING = attrgetter("live"), attrgetter("seats"), attrgetter("staying")
+_OF_ALL = attrgetter("live", "able", "unsure", "given", "excused", "slots", "benched")
+_OF_PROMPT = attrgetter("free", "stalled", "overdue")
 
 
 class FleetCounts:
@@ -112,20 +114,24 @@ def _total(sessions: list[Session], need: Need, more: Supply | None = None) -> S
     rooms = [supply.room for supply in prompt if not supply.is_spent]
     if more is not None:
         every, prompt, rooms = [*every, more], [*prompt, more], [*rooms, more.room]
+    live, able, unsure, given, excused, slots, benched = map(
+        sum, zip(*map(_OF_ALL, [NO_SUPPLY, *every]), strict=True)
+    )
+    free, stalled, overdue = map(sum, zip(*map(_OF_PROMPT, [NO_SUPPLY, *prompt]), strict=True))
     return Supply(
-        live=sum(supply.live for supply in every),
-        able=sum(supply.able for supply in every),
-        free=sum(supply.free for supply in prompt),
-        unsure=sum(supply.unsure for supply in every),
+        live=live,
+        able=able,
+        free=free,
+        unsure=unsure,
         room=tuple(map(sum, zip(NO_SUPPLY.room, *rooms, strict=True))),
-        given=sum(supply.given for supply in every),
-        excused=sum(supply.excused for supply in every),
-        claims=tuple(claim for supply in prompt for claim in supply.claims),
-        stalled=sum(supply.stalled for supply in prompt),
-        overdue=sum(supply.overdue for supply in prompt),
-        held=tuple(map(sum, zip_longest(*(supply.held for supply in every), fillvalue=0))),
-        slots=sum(supply.slots for supply in every),
-        benched=sum(supply.benched for supply in every),
+        given=given,
+        excused=excused,
+        claims=tuple([claim for supply in prompt for claim in supply.claims]),
+        stalled=stalled,
+        overdue=overdue,
+        held=tuple(map(sum, zip_longest(*[supply.held for supply in every], fillvalue=0))),
+        slots=slots,
+        benched=benched,
         seating=_total_seating(every) if need.seats_each > 1 else None,
         is_spent=len(rooms) < len(prompt),
     )

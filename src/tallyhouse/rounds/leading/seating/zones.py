@@ -10,6 +10,7 @@ or whose gateway was lost before it said so. For those few, the zone is read fro
 
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, compress
+from operator import ge, mul
 from random import Random
 
 import numpy as np
@@ -31,25 +32,34 @@ class Spread:
     """How the zones of a need's idle workers lie over the gateways, and what each is due of so many seats."""
 
     def __init__(self, sessions: list[Session], need: Need, idle: list[int], seats: int) -> None:
-        self._sessions, self._idle, self._seats = sessions, np.array(idle), seats
-        zones = dict.fromkeys(zone for session in sessions for zone in session.zones)
-        columns = {zone: column for column, zone in enumerate(zones)}
-        self._shares = np.zeros((len(sessions), len(columns)))  # of each gateway's workers, by zone
-        for row, session in zip(self._shares, sessions, strict=True):
+        self._sessions, self._idle, self._seats = sessions, idle, seats
+        self._shares: dict[str, list[float]] = {}  # by zone: of each gateway's workers
+        for place, session in enumerate(sessions):
             supply = session.offers(need)
-            sizes = np.frombuffer(supply.zones, "<u2").tolist() or [supply.able]
-            for zone, size in zip(session.zones, sizes, strict=False):
-                row[columns[zone]] += size / max(1, supply.able)
-        self._least = LEAST_SHARE * seats * (self._idle @ self._shares) / max(1, sum(idle)) - 0.5
+            for zone, size in zip(
+                session.zones, memoryview(supply.zones).cast("H") or [supply.able], strict=False
+            ):
+                if zone not in self._shares:
+                    self._shares[zone] = [0.0] * len(sessions)
+                self._shares[zone][place] += size / (supply.able or 1)
+        fair = LEAST_SHARE * seats / max(1, sum(idle))
+        self._least = [fair * workers - 0.5 for workers in self._by_zone(idle)]
 
     def is_fair(self, counts: list[int]) -> bool:
         """Whether every zone can expect its share, with so many seats for each gateway."""
-        return bool((counts @ self._shares >= self._least).all())
+        return all(map(ge, self._by_zone(counts), self._least))
+
+    def _by_zone(self, counts: list[int]) -> list[float]:
+        """It is asked in most entries, where NumPy's cold code would cost more than the sums."""
+        return [sum(map(mul, counts, shares)) for shares in self._shares.values()]
 
     def widen(self, counts: list[int], rng: Random) -> list[int] | None:
         """A fair deal among these gateways and a few more: if it can be, the least busy of the same node."""
-        sessions, idle, is_used = self._sessions, self._idle, np.array(counts) > 0
-        workers, nodes = idle[:, None] * self._shares, {each.name[1] for each in compress(sessions, counts)}
+        sessions, idle, is_used = self._sessions, np.array(self._idle), np.array(counts) > 0
+        workers, nodes = (
+            (idle * np.array(list(self._shares.values()))).T,
+            {each.name[1] for each in compress(sessions, counts)},
+        )
         others = [place for place, count in enumerate(counts) if idle[place] and not count]
         others.sort(key=lambda place: (sessions[place].name[1] not in nodes, tasks_each([sessions[place]])))
         for _ in others[:MOST_ADDED]:
