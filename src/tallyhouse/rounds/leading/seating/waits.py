@@ -12,7 +12,6 @@ for long. So the same wait is also counted in plain time, after which another wo
 That time, like the last column, is cut short where it would leave the other worker no time to answer.
 
 A stranded seat is also dealt to no other while its worker is due back in time: see `SeatTable._due_back`.
-Those of a few lost relays wait by the horizon, and not the greeted time: see `Waits._far_off`.
 
 A wait does not end when its worker is back, since a running seat is labelled so anyway. It ends early only
 when that worker's fate is known. But a worker that is back is no longer stranded (see timers.py).
@@ -29,7 +28,6 @@ from tallyhouse.wire.bitmaps import Bitmap, union
 from tallyhouse.wire.seat_times import SeatTimes, When
 
 LOGGED_STARTS = 32  # in one patience. Waits that began close together are logged as the last of them.
-FEW_SHARE = 0.2  # of a round's seats
 
 Wait = tuple[float, bool, Bitmap]  # as in `SeatLog.awaited`
 
@@ -58,9 +56,7 @@ class _Inherited:
 class Waits:
     __slots__ = (
         "_closed",
-        "_few",
         "_inherited",
-        "_just_stranded",
         "_led_at",
         "_plain",
         "_plain_s",
@@ -75,17 +71,14 @@ class Waits:
         "shared",
     )
 
-    def __init__(self, patience: float, deadline: float = math.inf, fanout: int = 0) -> None:
+    def __init__(self, patience: float, deadline: float = math.inf) -> None:
         self.patience, self.grace_s = patience, grace_s(patience)
         self._plain_s = affordable_s(patience, deadline)
         self.reserve_s = grace_s(self._plain_s)
         self._unheard, self._closed = SeatTimes(), SeatTimes()  # by when each wait began
         self._plain, self._reserved = SeatTimes(), SeatTimes()  # by when each ends
         self._stranded = SeatTimes()  # by when each began, unless the patience covers every way back
-        self._just_stranded, self._few = SeatTimes(), FEW_SHARE * fanout  # see `_far_off`
-        self._unaccounted = (
-            0  # with such a patience, seats whose gateways may have been lost with an earlier leader,
-        )
+        self._unaccounted = 0  # likewise, seats whose gateways may have been lost with an earlier leader,
         self._led_at = -math.inf  # before then
         self.shared = 0
         self._inherited: _Inherited | None = None
@@ -122,7 +115,6 @@ class Waits:
     def strand(self, seats: Bitmap, since: When) -> None:
         if self.patience < LONGEST_GRACE_S:
             self._stranded.add(seats, since)
-            self._just_stranded.add(seats, since)
 
     @property
     def stranded(self) -> Bitmap:
@@ -206,18 +198,8 @@ class Waits:
         return self._plain.after(outlook.greeted) & ~self._far_off(outlook)
 
     def _far_off(self, outlook: Outlook) -> Bitmap:
-        """Those whose workers cannot be back within so brief a wait, which would only delay another.
-
-        A killed relay's workers dial over seconds, and their own handshakes hold the greeted time back.
-        But most of a round is stranded only when relays change links, and is then about to be greeted.
-        """
-        if self._plain_s > BEAT_S or not (stranded := self.stranded):
-            return 0
-        if outlook.way_back.is_slow:
-            return stranded
-        if outlook.is_after_fault or stranded.bit_count() > self._few:
-            return 0
-        return stranded & ~self._just_stranded.after(outlook.horizon - self._plain_s)
+        """Those whose workers cannot be back within so brief a wait, which would only delay another."""
+        return self.stranded if outlook.way_back.is_slow and self._plain_s <= BEAT_S else 0
 
     @property
     def next_end(self) -> float:
