@@ -45,7 +45,7 @@ Both storms then ran at full size with TLS, in turn with 0.8.0 on one machine of
 **What is left.**
 
 - Bug 2340: a worker that comes back, takes a task and hangs up is still excused. Its closed connection may have been the earlier one, and reports do not say.
-- So is a silent one, if its gateway's session is replaced between its return and its silence, or one report tells of both.
+- So is a silent one, if its gateway's session is replaced between its return and its silence. One report that tells of both [no longer does that](dead-returners.md).
 - A relay that lags, or a gateway that is cut off, rightly costs no attempt. The audit knows only of the faults that the drill made, so it would count one that a stalled host caused.
 
 **Tests.** `tests/seats/test_recent_returners.py` and `tests/known/test_2340_returner_that_hangs_up.py`.
