@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t tallyhouse:0.9.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t tallyhouse:0.9.1 .
 FROM python:3.11-bookworm AS build
 WORKDIR /source
 COPY pyproject.toml requirements.txt README.md ./

@@ -2,7 +2,7 @@
 name: tallyhouse
 
 x-node: &node
-  image: tallyhouse:0.9.0
+  image: tallyhouse:0.9.1
   user: ${TALLYHOUSE_USER:?set it to the UID:GID that owns the cluster folder}
   restart: unless-stopped
   stop_grace_period: 60s
@@ -41,7 +41,7 @@ services:
 
   # Any command, on the nodes' network: docker compose run --rm cli status
   cli:
-    image: tallyhouse:0.9.0
+    image: tallyhouse:0.9.1
     user: ${TALLYHOUSE_USER:?}
     profiles: [tools]
     working_dir: /cluster

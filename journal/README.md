@@ -120,6 +120,9 @@ The steps from 0.8.0 to 0.9.0 are one commit here, 0e34fe30, but for the fixes o
 | [One shard a fault](one-shard-a-fault.md) | Relays move to mix zones and standbys, and a new leader commits and seals before it reads. p99 was 974 ms against 1,047 on one machine, and 952 and 1,019 on another. It says what keeps the storm from 915. | Yes |
 | [Bursts in the tail](bursts-in-the-tail.md) | Handshakes run between a gateway's steps, which took about 55 ms from `storm-machines`' p99, and local links are not compressed. It lists the bursts that keep both storms from their aims. | Yes |
 | [A leader that is catching up](catching-up.md) | A fault's backlog is no overload, and steps are bounded for jobs that start together and for small rounds. Loads that fill a leader's core still skip starts. | Yes |
+| [Seals ahead of the state](seals-ahead.md) | A waiting reader gets its seal at the commit, before any replica applies it. It also has what a returning follower and a hand-back cost. | Yes |
+| [Dead returners](dead-returners.md) | A lost shard's rounds needed more work because its dead workers' seats were dealt again. | Yes |
+| [Crowds as columns](crowds-as-columns.md) | A gateway's burst at a lost node costs a quarter less. Handshakes cannot be made much cheaper. | Yes |
 | [The storm's slowest rounds](storm-tail.md) | Crowds that waited to be greeted held up healthy shards' results. The order of the work mattered more than its cost. | Yes |
 | [A gateway's table](gateway-table.md) | Native passes over one table, and news only of unanswered seats, took a fifth off gateways. Cold code keeps them far from the roofline. | Yes |
 | [A gateway in C](native-gateway.md) | Loops over results moved to C, which halved the gateways' CPU. | Yes, and its rules now have [definitions in Python](rules-in-python.md) |
@@ -198,6 +201,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
 | [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. A fleet on 100 machines keeps them, and those on 497 and 997 did not. | The first half is of 0.2.0 |
+| [Where three nodes break](limits.md) | A shard's leader fills first, at about twice the storm. Past each limit nothing was lost, but seals were late. | Yes |
 | [Where the time goes](where-the-time-goes.md) | The storm on 1,000 machines, phase by phase. Its best run had a p99 of about 1,500 ms, and three broke promises. | Yes |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |
 | [First use](first-use.md) | A trial from the manual alone led to better errors and quicker commands. | Yes |
@@ -748,3 +752,8 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [3186](bug-3186-second-budget-update.md) | A second `update(budget=)` dropped a cap that its caller never saw |
 | [3220](bug-3220-a-stalled-greeting-holds-an-input.md) | One stalled greeting held an input for 1.8 s |
 | [3230](bug-3230-spool-and-old-numpy.md) | With NumPy 2.0, a submit to a job with a queue on disk could fail |
+| [3300](bug-3300-a-full-audit-log.md) | A full audit log made each change of a job slow |
+| [3301](bug-3301-a-full-leader-shed-nothing.md) | A full leader shed nothing |
+| [3302](bug-3302-too-many-slow-rounds.md) | Slow rounds past a leader's capacity seal late |
+| [3305](bug-3305-idle-readers.md) | Idle jobs' readers slowed their leader |
+| [3420](bug-3420-far-workers.md) | Far workers' answers crept later |

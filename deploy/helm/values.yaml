@@ -1,4 +1,4 @@
-image: tallyhouse:0.9.0
+image: tallyhouse:0.9.1
 imagePullSecrets: []
 clusterDomain: cluster.local
 

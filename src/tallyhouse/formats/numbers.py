@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from tallyhouse.errors import Invalid
 
-RELEASE = "0.9.0"
+RELEASE = "0.9.1"
 
 SHARD_FORMAT = 10  # of entries and snapshots. A release reads every earlier one.
 CATALOG_FORMAT = 9  # likewise
