@@ -180,6 +180,7 @@ The steps from 0.8.0 to 0.9.0 are one commit here, 0e34fe30, but for the fixes o
 | [Steady client tests](steady-client-tests.md) | One test's garbage stopped a later test's workers for a second. Injected stalls and logged margins found the rest. | Yes |
 | [Steady fault tests](steady-fault-tests.md) | Why tests on real processes failed by chance, and why `recover` did nothing on slow disks. | Yes |
 | [Steady interface tests](steady-interface-tests.md) | Freezes and slow syncs found the tests that a stall could fail. The margins of the timed tests. | Yes |
+| [Weaker tests?](steady-weaker-tests.md) | Which deleted tests showed something that is still promised. Six stories were put back, and none hid a bug. | Yes |
 | [Helm](helm.md) | Founding a cluster once, with no seeding by hand. | Yes |
 | [Batches](batches.md) | Each task is a coroutine that waits for its place in a call. | Yes |
 
