@@ -17,4 +17,31 @@ A watchdog that dumped stacks crashed one traced replica in the middle of a dump
 
 **What is left.** On crowded cores, with the host withholding about a sixth of the CPU, the test still saw an election in one run of seven. A step of 50 ms leaves 80 ms for any stall.
 For a time the test excused an election that followed a witnessed stall, and ignored the catalog's. It now counts every group's again. One that follows a witnessed stall is an expected failure, checked last, and any other fails.
-At most one more may follow it, as in each of three runs under injected stalls. In one of those three the witness saw no stall at the first election, which is not traced.
+At most one more may follow it, as in each of three runs under injected stalls. In one of those three the witness saw no stall at the first election.
+
+## An election with no witnessed stall
+
+It came again in one run of four with nothing injected. A finer witness showed that a replica had waited 60 ms for a core and the host had withheld 50 ms, where the test's witness sees only 100 ms.
+
+**Cause.** The allowance covered one step of the leader, and a follower waits for two. No socket takes an entry of 6 MB whole, so its end is written only after the next step, and beats wait behind it.
+In four traced runs with no election, a leader's steps took up to 158 ms, of which 71 at most were its own CPU, and its followers heard nothing for up to 217 ms. They stand at 280. That left 63 ms, which is less than the witness can see.
+The failing run itself was not traced so closely, so that this was its cause is an inference.
+
+| Option | Verdict |
+| --- | --- |
+| Let the witness see stalls of 50 ms | It would excuse nearly any election on busy cores. |
+| Count a part of a frame as a sign of the leader | Not built. A deposed leader's bytes can trickle down a slow link for half a minute, so it needs a limit, and is then the next row with more code. |
+| Raise the burden itself | A starved leader would never make way: twice the burden is taken from stalls that earn 0.8 s at most. |
+| **Followers wait 0.25 s more, and the burden stays 0.15 s** | Chosen. The worst silence above then leaves 163 ms. |
+
+**Test.** A stall of 0.33 s in `tests/replica/test_large_entries.py`, which fails without it.
+
+**Cost.** A leader that freezes within 2 s of an entry of 2 MiB is replaced 0.1 s later than before.
+
+**Wrong guess.** That the first leader's hand-over, or the balancer's, fell among the counted elections. No log showed either.
+
+**Still open.** Before the change, six runs under injected stalls of up to 160 ms had 3, 2, 1, 4, 0 and 2 elections. Six of those twelve were the catalog's, which has no work and no allowance. A stall that long is meant to cost the lead, and more than two elections fail the test.
+Sealing a round of vectors also delays a beat by 40 ms with no large entry, which leaves 50 ms, three times in a run.
+
+**The change did not cure the test.** Of three runs after it, with nothing injected, one failed while the host withheld over half of some core in four samples within two seconds. Its one election came 0.9 s after the last of them, where the test allows 0.1 s.
+The old leader followed 28 ms before the new one led, which looks like a starved leader making way. That comes later than its stalls, and the wait above does not touch it. No log line says why a leader hands over, so this is not confirmed.

@@ -144,8 +144,29 @@ Lanes of two cores, one for each test process, were not taken: in the review's o
 
 The first whole run of this layout took 2,013 s, with up to 16% withheld during the tests on real processes, and none of those failed by chance. The simulator and the sanitizers now share a stage, since the second's last tests left most cores idle for 90 s.
 
-`test_strangers_past_the_limit_push_out_the_oldest` failed once outside CI, beside 24 other test processes. Its crowd must connect within the time allowed for a greeting, and did not. It failed again in the second whole run, while the host withheld 35% of the CPU. It now runs alone, with its body unchanged.
-That gives it room, and is no cure: it still needs 2,048 connections accepted in 3 s, and should be replaced by one that holds the node's clock.
+`test_strangers_past_the_limit_push_out_the_oldest` failed once outside CI, beside 24 other test processes. Its crowd must connect within the time allowed for a greeting, and did not. It failed again in the second whole run, while the host withheld 35% of the CPU. Running it alone was no cure.
+Its nodes now wait ten minutes for a greeting, so only the limit can cut the oldest off. It passed 10 runs of 10 under injected stalls, and one in which the crowd came 6 s late. With 20 fewer strangers it fails at each port.
 
 The second run failed one test, whose new node found its port taken. The folders of that step showed the same port in a test that had begun three seconds earlier, and which gave up its claim on a block just before it served there.
 That line is gone. One other test restarted a cluster after `stop` had given its ports back, and now only kills the node. Clashes that had been put down to other checkouts may have had this cause too.
+
+## The suite under injected stalls
+
+Each core was taken for 15% of the time, in bursts of 40 ms on average and 160 at most. Three tests ran at once on five cores, which is a little denser than CI. Each part ran once, on the latest commit of its time.
+
+| Of `make test-processes` | Commit | Passed |
+| --- | --- | --- |
+| `faults` | 0d112bf6, before its last rebase | 82 of 82 |
+| `client`, but for the grading run | 92c5cd3f | 278 of 278 |
+| `drill`, `promises`, `relay`, `front` | 92c5cd3f | 128 of 128 |
+| `operations`, `node`, `catalog`, `cli`, `teams` | ea711cda | 115 of 115, and 4 skipped |
+| The grading run and `test_following.py`, two at once on four cores | b94ee5f1 | All |
+
+The other folders, `worker` and `upgrade` among them, are not in this record. Nor are the `timed` tests or `make test`.
+
+| Seen to fail by chance before | What was found |
+| --- | --- |
+| `test_large_states` | [Partly traced, and still open](bug-1124-large-entries-depose-a-leader.md). |
+| `test_grading_run` | Both cases passed, once each. Its one failure came before [a likely cause](bug-3030-cut-and-thin-rounds.md) was mended. |
+| `test_a_backlog_outlasts_keep…` | 20 of 20 passed, five at once on five cores. Its 4,596 rounds sealed steadily, mostly in 12 to 20 s of the 60 allowed. So its failure was probably slowness on far more crowded cores, and no hang. It is unchanged. |
+| `test_the_testing_page` | 20 of 20 passed in the same run. No output of its failure was kept, so it stays untraced. |
