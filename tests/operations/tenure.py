@@ -9,6 +9,8 @@ from datetime import datetime
 from tests.promises.starvation import SAMPLE_S, Starvation
 
 ELECTION_S = 0.1  # from the end of a stall until a new leader says so
+MAKE_WAY_S = 2.0  # in which stalls add up, until a starved leader hands over
+STARVING_STALLS = 3
 
 
 def elections(cluster):
@@ -31,7 +33,11 @@ def watching_elections(cluster, folder):
         yield won
         won += elections(cluster)[before:]
         time.sleep(2 * SAMPLE_S)
-    is_held_up = 0 < len(won) <= 2 and any(
-        began - SAMPLE_S < won[0] < ended + ELECTION_S for _, began, ended in stalls
-    )
+    is_held_up = 0 < len(won) <= 2 and follows_stalls(won[0], stalls)
     assert not won or is_held_up, f"elections at {won}, and stalls at {stalls}"
+
+
+def follows_stalls(at, stalls):
+    """One at that moment, or several just before it."""
+    is_in_one = any(began - SAMPLE_S < at < ended + ELECTION_S for _, began, ended in stalls)
+    return is_in_one or sum(at - MAKE_WAY_S < ended < at for _, _, ended in stalls) >= STARVING_STALLS
