@@ -2,6 +2,7 @@
 
 import math
 import zlib
+from dataclasses import replace
 from random import Random
 
 import msgspec
@@ -17,7 +18,6 @@ SMALL = Tuning(
     chunk_bytes=100,
     memory_bytes=500,
     apply_entries=4,
-    large_bytes=0,
     snapshot_entries=60,
 )
 PADDING = bytes(600)  # makes a snapshot several chunks long
@@ -100,6 +100,8 @@ class Group:
     """Each replica is an attribute named for its node."""
 
     def __init__(self, nodes="abc", seed=0, spares="", number=0, tuning=SMALL):
+        if tuning is SMALL and seed % 2:  # no entry here is large, and those commit by another path
+            tuning = replace(SMALL, large_bytes=0)
         self.random, self.clock = Random(seed), Clock()
         self.network = Network(self.clock, self.random)
         self.nodes = list(nodes)
