@@ -9,7 +9,7 @@ On one 32-core host the fleet, its relays and the nodes share the cores, so past
 3. At twice each limit, is new work shed and nothing lost, and is service back within 5 s of the load's falling?
 4. Does the fix of bug 3301 end the late seals, and does it shed where there was no need?
 
-The first three took five groups side by side, on 38 machines of 8 cores, for 32 minutes. The last took four groups, for a few minutes.
+The first three took five groups side by side, on 38 machines of 8 cores, for 32 minutes. The last took four groups, for 12 minutes.
 
 ## The answers
 
@@ -26,7 +26,7 @@ All on 0.9.0 (b94ee5f1), with TLS and `init`'s three shards unless a row says ot
 | Cores of each node | 4 for `storm-machines`, and 2 for `storm` | With 2, the node's only gateway, at up to 0.97 | With 1, 218 to 296 late seals, and about 40% skipped |
 
 **No run lost a receipt, counted a result twice or sealed a wrong result. Every run past its limit shed work, and every one also broke promise 3 for rounds that it had accepted.**
-That is bug 3301 for quick rounds, and [bug 3302](bug-3302-too-many-slow-rounds.md) for slow ones. Quick rounds were back within 2.5 s of the load's falling. Slow ones took 14 s.
+That is [bug 3301](bug-3301-a-full-leader-shed-nothing.md) for quick rounds, and [bug 3302](bug-3302-too-many-slow-rounds.md) for slow ones. Quick rounds were back within 2.5 s of the load's falling. Slow ones took 14 s.
 
 ## Every run
 
@@ -92,6 +92,25 @@ So the drill's event is now `pause_jobs`. Rows that do not say *paused* closed t
 Nor does `recovery_ms_max` show it. Under a lasting overload it gives the longest gap between two faults, which in the storm is 17 s.
 
 **To end an overload, pause jobs. Closing or cancelling them first adds work.**
+
+## With the fixes of 3301 and 3302
+
+These had other machines, on much noisier hosts. In every storm but the starred one, some machine of the fleet lost over 1.4 cores. *Lag* is the fleet's own at p99, which a valid run keeps under 50 ms.
+So they show a direction, and no more. The jobs were paused at the end.
+
+| Load | Build | Most cores withheld from a node | Lag, ms | Skipped | Short | Late | Unknown |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm --scale 2.9` | 4d6e0e01 | 2.1 | 36 | 35% | 0.7% | **216** | **474** |
+| `storm --scale 2` | 4d6e0e01 | 0.6 | 339 | 24% | 1.0% | **573** | **592** |
+| The same* | ea711cda | 4.0 | 14 | 16% | 0.9% | 0 | **1** |
+| The same | ea711cda | 0.2 | 127 | 8.1% | 0.1% | **1** | **2** |
+| The same | ea711cda, without 3301's fix | 0.2 | 116 | 2.8% | 0.04% | 0 | **118** |
+| `storm-machines`, as written | 4d6e0e01 | 1.5 | 108 | 254, all in the first 5 s of the warm-up | 0 | 0 | 0 |
+| `storm-machines`, 2 cores | 4d6e0e01 | 0.5 | 99 | 3.4% | 0.9% | 0 | **22** |
+| `many-slow-rounds --scale 1.4` | ea711cda | 0.4 | 5 | 0.6% | 0 | 0 | 0 |
+
+Far past capacity, the fix of 3301 cut late seals about tenfold, and short ones sixfold, and did not end them. At the edge it seems to shed about three times as much, in place of rounds that wait on unknown seats.
+**Twice the storm did not keep every promise again, with or without it.** So that limit holds only on quiet hosts. One more run never started, since the fix had been taken out badly.
 
 ## Not run
 

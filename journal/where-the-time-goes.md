@@ -1,92 +1,98 @@
-# Where the time goes on 1,000 machines
+# Where the time goes
 
-`storm-machines.toml --relay 40` with TLS, against three nodes of 8 cores, with the fleet's 1,000 relays on 997 machines. The 300 that join later share those.
-**Every figure here is from virtual machines with tunnelled networks.** The tunnels use about one core of each node, and the machines' speeds differ twofold, and from minute to minute.
-`tools/storm/marks.py` and `gauges.py` record, and `phases.py` prints the tables.
+`storm-machines.toml --relay 40` with TLS, against three nodes of 8 cores, with `init`'s defaults. **1,000 machines were asked for and refused.** No more than 500 could be had,
+so 497 held the fleet's 1,000 relays, two each, and the 300 that join later.
+**Every figure here is from virtual machines with tunnelled networks.** Their speeds differ twofold, and their hosts withhold from none to a third of their time, from minute to minute.
+`tools/storm/marks.py` and `gauges.py` record, and `phases.py` prints the tables. [Where three nodes break](limits.md) has heavier loads.
 
-**The aim is missed.** Of five runs, three broke promises. Two lost their audits: one was overloaded, and the other skipped no start and had a p99 of about 1,500 ms, against an aim of 1,100.
-
-## The questions
-
-One host has no network, and its fleet, relays and nodes share its cores. It leaves these open.
-
-1. Do the scripts and the marks work across machines? Six small ones can tell.
-2. On three nodes of their own, which phases make the storm slower than its limit, and what does a node's network cost? It takes about 100 machines for the fleet, or 7 large ones to compare builds.
-3. With one relay on each of 1,000 machines, is every promise kept, with a p99 of 1,100 ms or less? If not, why are the last rounds last?
-4. Why do some machines lose a fifth of their time to their hosts, though a busy loop on them loses none? Eight can tell, with no fleet.
-5. Do nine nodes still keep every promise in `wide-fleet.toml`? Its fleet needs nine more machines.
+**The aim is missed.** It was no promise broken, and a p99 of 1,100 ms. Two runs of three kept every promise, at 1,140 and 1,233 ms. In the third, the hosts withheld up to 15% of a node, and it skipped 3.7% of its starts.
 
 ## The table
 
-Run 5 below: 5dbb93c5, with `init`'s defaults. The machines had to go back before its audit had ended, so **it has no verdict**. The figures cover 14,236 of its 15,000 timed rounds.
-The leaders' marks show that all 500 jobs sealed all 37 rounds. Run 1, of 08fc6aa6, was the first table, and is beside it.
+Run 2 below, of db1e62c5, on the quietest hosts. Beside it is 0.9.0 on nodes as quiet, with its fleet on five large machines. Both were audited whole, and broke no promise.
 
 | Answer time, ms | p50 | p99 |
 | --- | --- | --- |
 | The work alone | 807 | 866 |
 | The limit on this hardware | 817 | 876 |
-| Run 5 | 942 | 1,493 |
-| Run 1, of the 95% of starts that it did not skip | 1,022 | 2,628 |
+| Run 2 | 903 | 1,140 |
+| 0.9.0, on five machines | 901 | 1,173 |
 
-`tools/storm/floor.py` gives the work alone: the time until 90% of a round's live seats have finished, with the plan's own faults of workers. The limit adds 10 ms: a trip to the leader, a round trip and a sync
-for the commit, and a trip to the reader, at 3 ms a round trip and 4 ms a sync. It has no failover and no lost relay, so it is low at p99.
+So it takes 1.1 times the limit, and 1.3 times at p99. `tools/storm/floor.py` gives the work alone: the time until 90% of a round's live seats have finished, with the plan's own faults of workers.
+The limit adds 10 ms: a trip to the leader, a round trip and a sync for the commit, and a trip to the reader, at 3 ms a round trip and 4 ms a sync. It has no failover and no lost relay, so it is low at p99.
 
-Each phase is in ms from the round's start, over the seats that its seal counted. A round has about 185 machines, and one has finished when all of its seats have.
+Each phase is in ms from the round's start, over the seats that its seal counted. A round has about 180 relays, which the table calls machines, and one has finished when all of its seats have.
 
-| Phase | Typical round: half, 90%, last | Slowest 1%: half, 90%, last | Run 1's slowest 1% |
+| Phase | Typical round: half, 90%, last | Slowest 1%: half, 90%, last | 0.9.0's slowest 1% |
 | --- | --- | --- | --- |
-| Tasks out, by machine | 14, 19, 34 | 21, 32, 608 | 15, 24, 37 |
-| Work, by machine | 672, 815, 868 | 825, 1,120, 1,329 | 786, 1,400, 2,153 |
-| Results sent, by seat | 424, 716, 869 | 447, 768, 1,335 | 440, 809, 2,231 |
-| Results in, by seat | 493, 777, 895 | 929, 1,312, 1,469 | 1,517, 2,091, 2,439 |
-| Committed | 923 | 1,548 | 2,670 |
-| At its reader | 942 | 1,637 | 2,776 |
+| Tasks out, by machine | 14, 19, 29 | 15, 221, 865 | 14, 16, 763 |
+| Work, by machine | 666, 810, 861 | 788, 1,011, 1,096 | 774, 1,020, 1,121 |
+| Results sent, by seat | 425, 708, 862 | 443, 762, 1,109 | 436, 752, 1,132 |
+| Results in, by seat | 496, 751, 878 | 612, 897, 1,133 | 537, 838, 1,153 |
+| Committed | 896 | 1,189 | 1,200 |
+| At its reader | 903 | 1,205 | 1,239 |
 
-| Mean ms of a round | Work for its quorum | Tasks begin late | Workers hold results | To the leader's verdict | News of lost seats | Commit | To the reader |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| With no fault | 812 | 12 | 2 | 53 | 3 | 20 | 17 |
-| The slowest 1% | 1,034 | 10 | 9 | 409 | 19 | 78 | 95 |
+| Mean ms of a round | Work for its quorum | Tasks begin late | Workers hold results | To the leader's verdict | News of lost seats | Commit, and to the reader |
+| --- | --- | --- | --- | --- | --- | --- |
+| With no fault | 811 | 13 | 2 | 38 | 2 | 17 |
+| The slowest 1% | 978 | 33 | 18 | 112 | 11 | 67 |
+| 0.9.0, with no fault | 811 | 11 | 2 | 37 | 2 | 20 |
+| 0.9.0's slowest 1% | 1,074 | 8 | 19 | 95 | 26 | 80 |
 
-| Share of the cores | Computing | Sending | Disk | Withheld by the host | Idle |
+| Share of the cores, in run 2 | Computing | Sending | Disk | Withheld by the host | Idle |
 | --- | --- | --- | --- | --- | --- |
-| A fleet machine, in run 1 | 7% | 2% | 0% | 1% | 90% |
-| The nodes, in run 5 | 35 to 37% | 13 to 15% | 1% | Under 1% | 48 to 50% |
+| A fleet machine | 7% | 2% | 0% | 4% | 87% |
+| The nodes | 20 to 31% | 9 to 11% | 1% | 1 to 3% | 56 to 68% |
 
 Sending is the tunnels' processes, and disk is the time that a core idled for it. **The machines mostly wait.** A fleet machine waits for its tasks' timers, which stand for the work. A result waits about 28 ms for its link's [turn](packet-budget.md), and then for a tick.
-A leader has an entry in flight for 73 to 78% of the time. A commit takes 21 to 30 ms, of which a sync is 2 to 6, and a round trip about 5. The rest is the replicas' work on it, one after the other.
-A node gets about 12,000 packets a second, and 23,500 at most.
+A leader has an entry in flight for 57 to 66% of the time. A commit takes 15 ms, of which a sync is 2, and a round trip about 2.5. The rest is the replicas' work on it, one after the other.
+A node gets about 12,000 packets a second, and 21,500 at most. The relays take 16.5 cores in all, where on five machines they take 5.4.
 
-**The last were last because of a fault, and then waited for others.** Of the slowest 143, 63 were open when a node was killed, 48 when the frozen relays thawed, 20 in the cut, and 12 from the killing of relays to the node's freeze.
-Half of their results were sent as early as ever, and took 480 ms to be counted, where 70 is usual. Seats that must stay in the base add 220 ms of work. No fleet machine was often the last to send: 1,239 relays were in turn, and none in over 1% of the rounds.
+**The last were last because of a fault.** Of the slowest 150, 93 were open when the relays were killed, 27 when a node was killed, 21 when one froze, and 9 in the cut. In 0.9.0's run those were 79, 57, 8 and 6.
+Seats that must stay in the base, or be dealt again, add 167 ms of work, and results take 74 ms longer than usual to be counted. No machine was often the last to send: 1,278 relays were in turn, and none in over 0.5% of the rounds.
 
 ## Every run
 
-*Withheld* is the share of each node's cores that its host took. Where there were spare machines, a probe of wake-ups chose the three nodes. The fleet's machines connected to each node every 6 s,
-since that network delays packets on a path that has been idle. The killed node's connections were reset, which is kinder than a loss of power.
+All were on the same 497 machines, one after another, and every audit finished. *Withheld* is the share of each node's cores that its host took. A probe chose the nodes from ten machines, and chose again after run 1.
+The fleet's machines connected to each node every 6 s, since that network delays packets on a path that has been idle. The killed node's connections were reset, which is kinder than a loss of power.
 
-| Run | The fleet's machines | Build | Shards | Withheld, % | p50, p99 ms | Starts skipped | Violations |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| | 100 | 7fef2f91 | 3 | 22, 0, 23 | 1,308, none | 25% | **715** |
-| | 100 | The same, metered | 3 | 0, 12, 41 | 1,250, none | 17% | **269** |
-| | 100 | 7fef2f91 | 3 | 7, 1, 0 | 985, 1,920 | 0.8% | **38** |
-| | 100 | The same, metered | 3 | 0, 1, 0 | 945, 1,249 | 0 | 0 |
-| 1 | 997 | 08fc6aa6 | 3 | 7, 1, 0 | 1,031, none | 4.5% | **149** |
-| 2 | 997 | The same, with idle cores kept spinning | 3 | 3, 1, 3 | 1,067, none | 4.1% | **138** |
-| 3 | 997 | 5dbb93c5 | 6 | 8, 4, 0 | 993 and 2,913, of 12,719 rounds | 1,046, with the warm-up | Audit lost |
-| 4 | 997 | The same, on other nodes | 6 | 1, 0, 0 | 985, 3,719 | 0.9% | **160** |
-| 5 | 997 | The same | 3 | 0, 0, 1 | 942, 1,493 | 0 | Audit lost |
+| Run | Build | Withheld, % | p50, p99 ms | Rounds over 1,100 ms | Starts skipped | Failover, ms | Nodes' cores | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.9.0 | 5, 1, 30 | 984, none | | 10% | 1,709 | 6.2 | **178** late seals |
+| 2 | db1e62c5 | 3, 1, 2 | 903, 1,140 | 227 | 0 | 271 | 5.4 | 0 |
+| 3 | 0.9.0 | 9, 0, 16 | 964, 2,234 | 2,447 | 0.9% | 620 | 6.4 | **10** seals with seats unknown too long |
+| 4 | db1e62c5 | 5, 6, 8 | 926, 1,233 | 407 | 0 | 511 | 5.9 | 0 |
+| 5 | db1e62c5 | 7, 15, 12 | 961, none | 2,436 | 3.7% | 722 | 6.4 | **135** skipped starts, and **41** such seals |
 
-Most violations were skipped starts and late seals. No audit found a receipt lost, or a result counted twice. **Run 4 left 590 live workers' seats out of a round's base,** and did the like in one more. Both were `short` anyway. It also had two stale live counts.
-One node was 82% busy all through it, and a round trip to that node took over 115 ms a tenth of the time. Three runs skipped starts 1.7 to 2 s after the jobs began, with no fault. Both were traced later, as bugs [1980](bug-1980-queues-at-a-node.md) and [1981](bug-1981-first-seconds.md).
+**The rows follow the hosts more than the build, so they do not show that db1e62c5 is better than 0.9.0.** On about equally starved nodes it skipped more starts, and sealed no round `short`, where 0.9.0 sealed 56.
+That is what the fix of [bug 3301](bug-3301-a-full-leader-shed-nothing.md) should do. No run lost a receipt, counted a result twice, or left a live worker's seat out of the base.
+The three runs of db1e62c5 also missed the bound of 0.98 on `late_counted_share`, with 0.974 to 0.979. Run 3 had 0.981.
 
-`wide-fleet.toml` ran once, with 18 shards on nine nodes and its fleet on nine more machines. It skipped 35% of its starts and had 8,149 violations, of which 71 were results that had no outcome when the drill ended.
-Two nodes lost 180 and 280 s to their hosts, and the fleet lagged by 369 ms, which voids its times. But the nodes also used 43 cores, where 0.5.0 [used 25](large-runs.md#with-polls-and-trays).
-At the busiest, each node's four gateways took 1.5 to 2.9 cores and its replicas 1.7 to 3.1, of which the catalog's was 0.6 to 0.8. The cause of the rise is not known.
-A later profile of gateways with 1,000 relays and no fault was flat: TLS 13%, workers' sockets 7%, writes to leaders 5%, and relays' frames 3%. Compression took 4%, though the network was not narrowed.
+## What stands in the way
 
-## What was changed
+- **Killed relays.** A p99 of 1,100 ms allows 150 slower rounds, and run 2 had 227. Three fifths of its slowest began in the two seconds before the relays were killed. Their 5,200 workers keep their seats, and a tenth of the seats is all that a quorum can spare. So those rounds needed 56 ms more work on average.
+- **A slow host.** A leader takes 0.6 of its one core, and a commit passes through several sleeping processes, each of which must wait for its host to wake it. From run 2 to run 5, the median round trip to a node went from 2.5 ms to 5, and its p99 from 15 to as much as 63.
+  Commits went from 15 ms to 26, and their p99 from 45 to over 115, with every node still over a third idle. Somewhere between 8% and 15% withheld, the storm's faults make it shed.
 
-One run each, in this order, on one set of nodes, with the fleet on 7 large machines. Runs of one build differ by about 200 slow rounds, so only the large steps mean much.
+## Earlier runs, on 997 machines
+
+These were of early builds of 0.9.0, with one relay on each machine. The git history has their tables.
+
+| The fleet's machines | Build | Shards | Withheld, % | p50, p99 ms | Starts skipped | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100, four runs | 7fef2f91 | 3 | From 22, 0, 23 to 0, 1, 0 | From 1,308, none to 945, 1,249 | 25% to 0 | **715, 269, 38** and 0 |
+| 997 | 08fc6aa6 | 3 | 7, 1, 0 | 1,031, none | 4.5% | **149** |
+| 997 | The same, with idle cores kept spinning | 3 | 3, 1, 3 | 1,067, none | 4.1% | **138** |
+| 997 | 5dbb93c5 | 6 | 8, 4, 0 | 993 and 2,913, of 12,719 rounds | 1,046, with the warm-up | Audit lost |
+| 997 | The same, on other nodes | 6 | 1, 0, 0 | 985, 3,719 | 0.9% | **160** |
+| 997 | The same | 3 | 0, 0, 1 | 942, 1,493 | 0 | Audit lost |
+
+Most violations were skipped starts and late seals. One run left 590 live workers' seats out of a round's base, and three skipped starts 2 s after the jobs began. Those were bugs [1980](bug-1980-queues-at-a-node.md) and [1981](bug-1981-first-seconds.md).
+Two audits were lost, one to overload and one because the machines had to go back. With four auditors of 8 cores, an audit now ends 30 s after the load.
+
+`wide-fleet.toml` ran once then, with 18 shards on nine nodes, two of them starved. It skipped 35% of its starts and had 8,149 violations. The nodes used 43 cores, where 0.5.0 [used 25](large-runs.md#with-polls-and-trays). The cause of that rise is not known, and it has not been run since.
+
+These changes were tried then, one run each, with the fleet on 7 large machines. Runs of one build differ by about 200 slow rounds.
 
 | Build | Shards | p50, p99 ms | Rounds over 1,100 ms | Held, ms | Nodes' cores | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -106,23 +112,14 @@ A gateway now takes its spacing off the hold. That gained 10 to 20 ms in every r
 
 ### Compression in a queue
 
-In run 1, commits took 150 to 470 ms after a node froze, with the leaders' cores half idle, syncs of 4 to 26 ms, and a round trip of under 15 ms from the fleet to either node. Every entry, and half of the results,
+In the first run on 997, commits took 150 to 470 ms after a node froze, with the leaders' cores half idle, syncs of 4 to 26 ms, and a round trip of under 15 ms from the fleet to either node. Every entry, and half of the results,
 then cross the one path between the two that are left. Zstandard at level 1 leaves 63% of an entry and 41% of a gateway's report, at 320 MB a second.
 
-Compressing always cost CPU and gained nothing on healthy nodes, so a link does it only while its round trip is 15 ms over its least. The last two rows show the gain on a narrow network. Its share in run 5's gain is not known.
+Compressing always cost CPU and gained nothing on healthy nodes, so a link does it only while its round trip is 15 ms over its least. The last two rows show the gain on a narrow network.
 Those rows also left live workers' seats out of the base, 33 and 8 times.
 
 ### What failed
 
-- **Keeping idle cores spinning.** In the probe it cut the withheld time by two thirds, so the loss is a sleeping core's wait for its host. But in run 2 the nodes' processes waited longer for a core, and calm commits took 37 ms and not 25.
-- **Six shards.** They shorten each commit, and cost two more cores. That won on quick nodes, and filled a slow one in run 4. The default stays.
+- **Keeping idle cores spinning.** In the probe it cut the withheld time by two thirds, so the loss is a sleeping core's wait for its host. But in the storm the nodes' processes waited longer for a core, and calm commits took 37 ms and not 25.
+- **Six shards.** They shorten each commit, and cost two more cores. That won on quick nodes, and filled a slow one. The default stays, though they [win at twice the load](limits.md).
 - **A quicker dial after a relay dies,** within 0.6 s and not 1.5. Even with four gateways it left as many slow rounds, and the worst took 2.0 s and not 1.5.
-
-## What stands in the way
-
-A p99 of 1,100 ms allows 150 slower rounds. On the best nodes these two alone make 210 to 370.
-
-- **Killed relays, 130 to 200 rounds.** Their 5,200 workers keep their seats, and a tenth of the seats is all that a quorum can spare. Their handshakes take about 0.5 ms each, inside the gateways' steps, and queue for up to 0.5 s. Handshakes on the idle cores should end that.
-- **A killed node, 90 to 170 rounds.** For 0.7 s about 60 of each round's 2,000 seats are `unknown`, on every shard, where 40 were `silent` just before. The quorum then needs 150 ms more of work.
-
-Past those, a slow node tips the cluster over once another is lost. The balancer took about 50 s to find such a node slow, and meanwhile passed it shards that it lost again within a second. Its chore does not show a slow network or slow wake-ups.
