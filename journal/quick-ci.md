@@ -160,9 +160,10 @@ Each core was taken for 15% of the time, in bursts of 40 ms on average and 160 a
 | `client`, but for the grading run | 92c5cd3f | 278 of 278 |
 | `drill`, `promises`, `relay`, `front` | 92c5cd3f | 128 of 128 |
 | `operations`, `node`, `catalog`, `cli`, `teams` | ea711cda | 115 of 115, and 4 skipped |
+| `upgrade`, `web`, `following`, `transfers`, `tasks` | 93925d4c | 150 of 150, and 1 skipped |
 | The grading run and `test_following.py`, two at once on four cores | b94ee5f1 | All |
 
-The other folders, `worker` and `upgrade` among them, are not in this record. Nor are the `timed` tests or `make test`.
+`worker`, `store` and one test of `rounds` did not run. Nor did the `timed` tests or `make test`.
 
 | Seen to fail by chance before | What was found |
 | --- | --- |
