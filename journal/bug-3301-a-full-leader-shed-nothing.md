@@ -1,6 +1,6 @@
 # Bug 3301: a full leader shed nothing
 
-**Found by** a developer who [pushed the storm](limits.md) to 2.9 times its results, on three nodes of eight cores. 2,568 seals were late, by up to 1.7 s more than is promised.
+**Partly fixed. Found by** a developer who [pushed the storm](limits.md) to 2.9 times its results, on three nodes of eight cores. 2,568 seals were late, by up to 1.7 s more than is promised.
 Answers rose from 0.9 s to 4 s over eight seconds before the first start was skipped, and half of the rounds meanwhile were `partial` or `short`.
 
 **Cause.** None of the measures of lag saw where the results waited.
@@ -27,8 +27,10 @@ Answers rose from 0.9 s to 4 s over eight seconds before the first start was ski
 
 A third past capacity, both shed, since commits then grow quickly enough to show. The model's leader has no CPU of its own to starve, and is never deposed.
 
-**What is left.** Results in the window still wait unseen. That is about 0.15 s on a leader that takes 480,000 a second, and 0.5 s on one a quarter as quick.
+**What is left.** On [real nodes](limits.md#with-the-fixes-of-3301-and-3302) at 2.9 times the storm, late seals fell from about 2,000 to 216, in one run on noisier hosts. At twice the storm it skipped 8% of starts where the old rule skipped 3%, and had 2 seals with seats unknown too long where that had 118.
+Rounds that start before the lag has lasted are still [taken on trust](bug-184-overload.md#still-open-the-onset), and full leaders are still deposed.
+Results in the window still wait unseen. That is about 0.15 s on a leader that takes 480,000 a second, and 0.5 s on one a quarter as quick.
 
 **Cost.** One comparison for each gateway in each entry.
 
-**Test.** `tests/seats/test_full_leader.py`, whose rounds seal `short` without the fix.
+**Test.** `tests/seats/test_full_leader.py`, whose rounds seal `short` without the fix. `tests/known/test_3301_far_past_capacity.py` shows the onset that is left.
