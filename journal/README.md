@@ -202,7 +202,7 @@ These decide nothing by themselves. [Performance](../docs/performance.md) has th
 | [Real machines](real-machines.md) | No fault lost a receipt or counted a result twice. Some gave wrong labels and counts. | The fixes do, and the figures are old |
 | [Scaling out](scaling-out.md) | Capacity grew with machines. Ten times the load was not run. | The figures are old |
 | [Large runs](large-runs.md) | Five times the storm kept every promise on 12 nodes. A fleet on 100 machines keeps them, and those on 497 and 997 did not. | The first half is of 0.2.0 |
-| [What 0.9.1 gained](gains-of-0.9.1.md) | The storm's p99 fell from about 1,010 ms to 947. It has the storm on one machine, phase by phase, and what keeps it from 915. | Yes |
+| [What 0.9.1 gained](gains-of-0.9.1.md) | The storm's p99 fell from 985 to 1,026 ms to 945 to 951. It has the storm on one machine, phase by phase, and what keeps it from 915. | Yes |
 | [Where three nodes break](limits.md) | A shard's leader fills first, at about twice the storm. Past each limit nothing was lost, but seals were late. | Yes |
 | [Where the time goes](where-the-time-goes.md) | The storm on 497 machines, phase by phase. Two runs of three kept every promise, with a p99 of 1,140 and 1,233 ms. | Yes |
 | [A review of the design](design-review.md) | It removed import cycles and found four bugs. A test now holds the layers. | Yes |

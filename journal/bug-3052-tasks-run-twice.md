@@ -102,3 +102,5 @@ Two at a time on five cores, beside other work, which is harsher than CI and mak
 
 **A seed that moved.** After these changes the simulator's seed 12252 found a third worker on a seat with two attempts. Both direct workers of a gateway were silent, so it rightly charged no attempt for an unacknowledged task.
 The checker has that rule too, but had not counted one of the two, which died while it was cut off. It now counts such a worker for the 0.6 s in which its gateway cannot know.
+
+**On db1e62c5,** `storm-small.toml` held every bound in 24 runs of 24, with 0.970 to 0.984 of its late work counted. They ran six at a time, on five cores each, and the host withheld 567 CPU-seconds.

@@ -33,4 +33,4 @@ Results in the window still wait unseen. That is about 0.15 s on a leader that t
 
 **Cost.** One comparison for each gateway in each entry.
 
-**Test.** `tests/seats/test_full_leader.py`, whose rounds seal `short` without the fix. `tests/known/test_3301_far_past_capacity.py` shows the onset that is left.
+**Test.** `tests/seats/test_full_leader.py`, whose rounds seal `short` without the fix. `tests/known/test_3301_far_past_capacity.py` shows the onset, which takes six times that bench's capacity. No test shows what is left on real nodes, whose leaders are also deposed.
