@@ -759,3 +759,4 @@ Each page says who found the bug, how it showed, its cause, its fix and test, an
 | [3302](bug-3302-too-many-slow-rounds.md) | Slow rounds past a leader's capacity seal late |
 | [3305](bug-3305-idle-readers.md) | Idle jobs' readers slowed their leader |
 | [3420](bug-3420-far-workers.md) | Far workers' answers crept later |
+| [3421](bug-3421-a-lost-task-hid-its-namesake.md) | A lost round's task hid the new round of its number |

@@ -1,5 +1,7 @@
 """After a forced recovery, a ticket for a lost round counts in no new round of that number."""
 
+from itertools import count
+
 import numpy as np
 import pytest
 
@@ -10,6 +12,8 @@ from tallyhouse.model.outcome import Code
 from tallyhouse.rounds.replicated.entry import FORMAT, CheckedSubmit, Entry, Open
 from tallyhouse.wire.calls import Submit
 from tallyhouse.wire.mesh import round_key
+from tallyhouse.worker import results
+from tallyhouse.worker.core import WorkerCore
 from tests.gateway.bench import NEED, Bench
 from tests.seats.bench import Bench as Cluster
 
@@ -62,6 +66,30 @@ def test_a_worker_that_was_away_brings_nothing_into_the_new_round(has_finished, 
     new.run(0.1)
     assert lost[1].outcome == (Code.UNKNOWN if has_finished else Code.CANCELLED)
     assert not sent(new) and not new.rounds
+
+
+@pytest.mark.parametrize("frames", range(4))
+def test_a_worker_that_finishes_a_lost_task_as_it_returns_runs_the_new_round_of_that_number(
+    monkeypatch, frames
+):
+    old, new = Bench(workers=1), Bench(workers=0)
+    lost, core = old.ask(2, 1)[1], old.workers[1]
+    recover(new, FIRST, {0: {1: 1}})
+    new.ask(2, 1)
+    receive, received = WorkerCore.receive, count()
+
+    def finish_and_receive(self, data, now):
+        if next(received) == frames:
+            self.finish(lost, results.of_value(1), now)
+        return receive(self, data, now)
+
+    monkeypatch.setattr(WorkerCore, "receive", finish_and_receive)
+    move(core, new)
+    for _ in range(14):
+        new.update()
+        new.run(0.1)
+    assert lost.outcome in (Code.UNKNOWN, Code.CANCELLED)
+    assert [task.round for task in core.tasks.values()] == [2] and new.seats(2, "running") == [0]
 
 
 def test_a_gateway_that_has_yet_to_hear_of_the_new_epoch_keeps_its_results_until_it_does():

@@ -3,6 +3,9 @@
 A forced recovery begins a new epoch. It may lose a job's last rounds, whose numbers then go to other inputs.
 So a ticket has a **tag** for its epoch. One of an earlier epoch stands only if its round **survived**, as the
 leader says when a session starts. Any other's result is answered `unknown`, and its task is cancelled.
+
+A worker that finishes such a task before the cancel comes keeps it until its result is answered. Meanwhile it
+drops any task of the new round with that number. So one that brings a lost task is given none for a moment.
 """
 
 import numpy as np
@@ -11,6 +14,7 @@ from tallyhouse.consensus.ballot import epoch
 from tallyhouse.wire.columns import Column
 from tallyhouse.wire.mesh import Survivors, job_of, round_key
 
+PAUSE_S = 1.0  # for the cancel to reach it, and any result to come back
 TAG_SHIFT = 16  # in the number that has a ticket's shard and attempt too
 
 

@@ -18,7 +18,7 @@ from tallyhouse.errors import Overloaded, ProtocolError, TallyhouseError
 from tallyhouse.gateway import _intake
 from tallyhouse.gateway.backlog import blob_bytes, sizes_of
 from tallyhouse.gateway.batches import Batch, of_present_workers, split_results
-from tallyhouse.gateway.epochs import TAG_SHIFT
+from tallyhouse.gateway.epochs import PAUSE_S, TAG_SHIFT
 from tallyhouse.gateway.notes import refuse_notes
 from tallyhouse.gateway.outbox import Outbox
 from tallyhouse.gateway.presence.connections import Connections, Greeting
@@ -271,6 +271,8 @@ class Intake:
             (lost, _), batch = split_results(batch, epochs.are_lost(tag, batch[0]))
             if note:
                 self._connections.inventories.count_rows(lost["connection"], now)
+            if note == HELD:
+                self._roster.paused_until |= dict.fromkeys(lost["connection"].tolist(), now + PAUSE_S)
             if note in (0, HELD):
                 self._outbox.answer(lost, np.full(len(lost), Code.CANCELLED if note else Code.UNKNOWN, "<u4"))
         if len(batch[0]):

@@ -87,6 +87,7 @@ class Roster:
         self.capacity = column("capacity")
         self.given = column("given")  # tasks, counting those that it brought
         self.brought = np.zeros(size, "i8")  # those alone
+        self.paused_until: dict[int, float] = {}  # by connection: see gateway/epochs.py
         self.done = column("done")  # modulo 65,536
         self.received = column("received")  # of `given`, as the worker last said; likewise
         self.busy_until = column("busy_until")  # the last deadline among its tasks since it was last idle

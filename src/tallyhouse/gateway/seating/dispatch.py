@@ -136,6 +136,9 @@ class Dispatch:
             self._bench_reviews = roster.benching.reviews
         self._available = roster.able() & roster.free(top)
         self._available[[connection for connection in backlogged if connection < roster.top]] = False
+        if roster.paused_until:
+            roster.paused_until = {each: until for each, until in roster.paused_until.items() if now < until}
+            self._available[[each for each in roster.paused_until if each < roster.top]] = False
         if not self._queue:
             self._available[self._outbox.spared] = False
         if now < self._awaiting_until:
